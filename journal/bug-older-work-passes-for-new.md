@@ -10,7 +10,4 @@
 
 **Tests.** The two tests `OlderThanSafetyTest#aTokenThatReturnsBeside...`, whose four cases failed before.
 
-## A limit
-
-In one run a client sends a request that no leader logs, a `safety` put commits, and the client sends the request again. In the other it first sends it after the put. The cluster gets the same bytes at the same time,
-so a request counts from the first arrival that left a trace.
+A request that is sent again has [an entry of its own](bug-resent-request-passes-for-new.md).

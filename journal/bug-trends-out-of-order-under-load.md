@@ -7,3 +7,6 @@
 **Fix.** The ticks are in the snapshot, with [the steps of the date](bug-trends-under-a-clock-that-was-ahead.md), where the cost is.
 
 **Test.** `TrendRecorderTest.aReplicaFromASnapshotGivesTheSamplesOfOneFromTheLog`.
+
+**Tried again** by an independent test of the core, which found no value out of order. It judged eleven records of 100 to 160 s on three cores, ten of them with faults, and two of those side by side.
+In one more run a gateway and the leader were frozen in turn 20 times, and four leaders were killed, two of them losing their disks. All 203 readings and 100 events came back exactly, and 698 rows of an output in their order.

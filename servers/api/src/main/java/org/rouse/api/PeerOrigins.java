@@ -33,7 +33,8 @@ final class PeerOrigins {
             if (routing.request().method().equals(HttpMethod.OPTIONS)) {
                 routing.response()
                         .putHeader(
-                                HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, rouse-by-hand, rouse-order")
+                                HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS,
+                                "authorization, rouse-age-ms, rouse-by-hand, rouse-order")
                         .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, DELETE")
                         .putHeader(HttpHeaders.ACCESS_CONTROL_MAX_AGE, "600")
                         .setStatusCode(204)

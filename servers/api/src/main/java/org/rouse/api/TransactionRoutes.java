@@ -156,6 +156,8 @@ final class TransactionRoutes {
             requireSafety(token, building, parsed);
         }
         Buildings.all(coordinator);
+        submit.setAgeMs(
+                (int) Math.min(statedAgeMs(call) + (System.nanoTime() - receivedNs) / 1_000_000, Integer.MAX_VALUE));
         ShardRequest.Builder request = ShardRequest.newBuilder()
                 .setSubmit(submit)
                 .setMostBytes(
@@ -176,6 +178,16 @@ final class TransactionRoutes {
                 tell.accept(reply);
             }
         }));
+    }
+
+    /** How long ago the client first tried this request. */
+    private static long statedAgeMs(Call call) {
+        String age = call.request().getHeader("Rouse-Age-Ms");
+        try {
+            return age == null ? 0 : Integer.toUnsignedLong(Integer.parseUnsignedInt(age));
+        } catch (NumberFormatException notANumber) {
+            throw Rejection.invalid("Rouse-Age-Ms takes the whole milliseconds since the request's first try");
+        }
     }
 
     /** A key's first try may have been less urgent. Its plain answer would pass for a hold at this priority. */

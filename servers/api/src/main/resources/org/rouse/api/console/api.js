@@ -38,9 +38,9 @@ export function get(path, query = {}, server = inUse) {
   return send(`${server}/v1/${path}?${new URLSearchParams(given)}`, {}, {});
 }
 
-/** Tries that bear one `orderKey` are obeyed once. */
-export const post = (path, body, orderKey) => send(`${inUse}/v1/${path}`, {method: 'POST', body: withLongNumbers(body)},
-  {'rouse-by-hand': 'true', ...orderKey && {'rouse-order': orderKey}});
+/** Tries that bear one `orderKey` are obeyed once. `ageMs` is the time since a transaction's first try. */
+export const post = (path, body, orderKey, ageMs) => send(`${inUse}/v1/${path}`, {method: 'POST', body: withLongNumbers(body)},
+  {'rouse-by-hand': 'true', ...orderKey && {'rouse-order': orderKey}, ...ageMs > 0 && {'rouse-age-ms': ageMs}});
 
 async function send(url, options, headers) {
   const token = isSignedIn() && {authorization: `Bearer ${sessionStorage.getItem(KEY)}`};

@@ -348,7 +348,9 @@ public final class Submissions {
             this.submit = submit;
             this.warrant = warrant;
             this.last = last;
-            since = HeldUp.newBuilder().setSinceSteadyUs(cameUs).build();
+            since = HeldUp.newBuilder()
+                    .setSinceSteadyUs(cameUs - submit.getAgeMs() * 1000L)
+                    .build();
         }
 
         @Override

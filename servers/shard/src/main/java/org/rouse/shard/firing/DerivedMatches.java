@@ -1,6 +1,7 @@
 package org.rouse.shard.firing;
 
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Reason;
 import org.rouse.rules.Priority;
 import org.rouse.shard.firing.AmbiguousMatches.Takeover;
 import org.rouse.shard.firing.MatchTimeline.Match;
@@ -74,12 +75,28 @@ final class DerivedMatches {
         verdicts = new MissRecorder(trigger, history, ambiguousMatches, inquiries);
     }
 
+    private void follow(TimedTuples tuples, MatchTimeline.Sight sight) {
+        long nowUs = trigger.context.steadyUs();
+        boolean ends = tuples.endsMatch(timeline, sight, trigger.held.servedUs(), nowUs);
+        if (ends) {
+            history.cut();
+        }
+        String pool = tuples.keptWaitingBy(ends, trigger.held.servedUs(), nowUs);
+        if (pool != null) {
+            trigger.firings.failures.abort(
+                    trigger.rule,
+                    Reason.NOK,
+                    pool,
+                    "its lines have been met for its time, but others keep taking the tuple that it waits with;"
+                            + " if these are tokens that are lent, take one in do");
+        }
+    }
+
     /** Before the trigger acts. */
     void observe(MatchTimeline.Sight sight) {
         trigger.held.observe(sight, trigger.taken, trigger.firings.watermarks.lateByUs(sight.changed()));
-        if (timedTuples != null
-                && timedTuples.endsMatch(timeline, sight, trigger.held.servedUs(), trigger.context.steadyUs())) {
-            history.cut();
+        if (timedTuples != null) {
+            follow(timedTuples, sight);
         }
         if (timeline.crowdedTimes.beginsWith(sight, trigger.context)) {
             verdicts.cameTooLate(sight.changed());

@@ -41,6 +41,11 @@ final class EventDates {
         this.rule = rule;
     }
 
+    /** Takes over what the rule's earlier text has seen. */
+    void inherit(EventDates former) {
+        former.byPlace.forEach(byPlace::putIfAbsent);
+    }
+
     /** @param changedUs when the bag's last change happened, if that was a sample */
     void follow(String name, @Nullable Long changedUs) {
         IndexedBag bag = context.state().shardBags().bag(name);

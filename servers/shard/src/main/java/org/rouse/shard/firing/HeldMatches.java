@@ -32,6 +32,7 @@ import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.QueuedTuples;
+import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Pattern;
@@ -58,6 +59,9 @@ import org.rouse.tuples.Pattern;
 final class HeldMatches {
     /** A larger bag is taken to have its highest id last. */
     private static final int MOST_SCANNED = 4_096;
+
+    /** Before any command, and safe to add to. */
+    private static final long LONG_AGO_US = Long.MIN_VALUE / 4;
 
     private static final QueuedTuples NOTHING = new QueuedTuples(List.of());
 
@@ -175,10 +179,14 @@ final class HeldMatches {
 
     /** The match that stands needs a firing. Its beginning counts only if it is not waiting already. */
     void awaitsACommit(Match match, long sinceUs) {
-        if (wait == null || !wait.events.equals(match.events())) {
+        awaitsACommit(match.events(), sinceUs, nowUs(match));
+    }
+
+    private void awaitsACommit(List<Effect.Take> events, long sinceUs, long nowUs) {
+        if (wait == null || !wait.events.equals(events)) {
             // A safety commit may itself take the foremost event. Those behind it are older than that commit.
-            long latestUs = wait != null && isOvertaken ? wait.sinceUs : nowUs(match);
-            wait = new Wait(Math.min(Math.min(sinceUs, lateEventUs), latestUs), match.events());
+            long latestUs = wait != null && isOvertaken ? wait.sinceUs : nowUs;
+            wait = new Wait(Math.min(Math.min(sinceUs, lateEventUs), latestUs), events);
             // The news of the match may have come late.
             commanded.forEach(this::isOvertakenAt);
         }
@@ -263,8 +271,45 @@ final class HeldMatches {
         log(logged().toBuilder().setSinceSteadyUs(sinceUs));
     }
 
+    /** A new or edited rule has its first look. The events that it finds are no newer for that. */
+    void begins(Bags bags) {
+        oldestEvent(() -> bags).ifPresent(event -> {
+            awaitsACommit(
+                    List.of(event),
+                    Math.max(LONG_AGO_US, dates.earliestUs(event.bag(), event.entry())),
+                    context.steadyUs());
+            logIfAtRisk();
+        });
+    }
+
+    void inheritDates(HeldMatches former) {
+        dates.inherit(former.dates);
+    }
+
+    private Optional<Effect.Take> oldestEvent(Supplier<Bags> bags) {
+        for (Line line : commanded.isEmpty() ? List.<Line>of() : rule.when()) {
+            if (line instanceof Line.Seek get && get.is(Line.Verb.GET) && mayBeADevice.test(get.bag())) {
+                Iterator<Entry> fits = bags.get().find(get.bag(), patternOf(get));
+                Entry oldest = fits.hasNext() ? fits.next() : null;
+                if (oldest != null && DeviceTupleIds.isSampled(oldest.id())) {
+                    return Optional.of(new Effect.Take(get.bag(), oldest));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Pattern patternOf(Line.Seek line) {
+        return new Pattern(line.fields().stream().map(Line.Field::condition).toList());
+    }
+
+    /** An event waits from when it occurred, even while the rule's other lines are not met. */
     void hasNoMatch(Supplier<Bags> bags) {
-        if (wait != null && !(wait.events.isEmpty() && lacksOnlyTokens(bags.get()))) {
+        Optional<Effect.Take> event = oldestEvent(bags);
+        if (event.isPresent()) {
+            wasHeld = false;
+            awaitsACommit(List.of(event.get()), context.steadyUs(), context.steadyUs());
+        } else if (wait != null && !(wait.events.isEmpty() && lacksOnlyTokens(bags.get()))) {
             wait = null;
             wasHeld = false;
         }
@@ -484,8 +529,7 @@ final class HeldMatches {
         List<HeldUp.Queue> queues = new ArrayList<>();
         for (Line line : rule.when()) {
             if (line instanceof Line.Seek get && get.verb() == Line.Verb.GET) {
-                Pattern pattern = new Pattern(
-                        get.fields().stream().map(Line.Field::condition).toList());
+                Pattern pattern = patternOf(get);
                 newestId(get.bag(), pattern)
                         .ifPresent(newest -> queues.add(HeldUp.Queue.newBuilder()
                                 .setBag(get.bag())

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
@@ -30,6 +32,14 @@ final class TimedTuples {
     private List<Effect> taken = List.of();
     private final Map<Line, List<Effect.Take>> fitting = new HashMap<>();
     private final List<Loan> loans = new ArrayList<>(0);
+
+    /** Since when the lines have been met with no commit, and whether that wait is on record. */
+    private long metSinceUs = Long.MAX_VALUE;
+
+    private boolean isWaitTold;
+
+    /** Whether the tuple that has just taken over may stand in for one that is out. */
+    private boolean mayBeAPool;
 
     private record Loan(Line line, Effect.Take token, long seenUs, long goneUs) {}
 
@@ -84,11 +94,41 @@ final class TimedTuples {
                 && taken.stream()
                         .anyMatch(take ->
                                 !before.contains(take) && seenUs.getOrDefault(take, nowUs) > timeline.beganUs(current));
+        mayBeAPool = ends
+                && loans.stream().anyMatch(loan -> taken.stream()
+                        .anyMatch(take -> take instanceof Effect.Take next
+                                && next.bag().equals(loan.token.bag())
+                                && isPutBack(loan.line, loan.token, next)));
         // A token that was out as the match began looks like a new request. If the loans were forgotten, so would each
         // later one.
         loans.removeIf(loan ->
                 solution == null || (ends && rule.priority() != Priority.SAFETY && !putsInto(loan.token.bag())));
         return ends;
+    }
+
+    /**
+     * Call it after each {@link #endsMatch}, with what that gave. Once in a wait, it gives the bag whose changing tuples have kept the rule
+     * from firing for longer than its time.
+     */
+    @Nullable
+    String keptWaitingBy(boolean ended, long servedUs, long nowUs) {
+        if (taken.isEmpty() || servedUs > metSinceUs) {
+            metSinceUs = Long.MAX_VALUE;
+            isWaitTold = false;
+        }
+        if (taken.isEmpty()) {
+            return null;
+        }
+        metSinceUs = Math.min(metSinceUs, nowUs);
+        if (!ended
+                || isWaitTold
+                || !mayBeAPool
+                || nowUs - metSinceUs < rule.dwell().toNanos() / 1000) {
+            return null;
+        }
+        isWaitTold = true;
+        return Collections.max(taken, Comparator.comparingLong(take -> seenUs.getOrDefault(take, nowUs)))
+                .bag();
     }
 
     /** Gives since when the tuple that has come counts as seen. */

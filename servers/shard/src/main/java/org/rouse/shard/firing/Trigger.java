@@ -204,6 +204,9 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
     private DerivedMatches begin(MatchTimeline.Sight sight) {
         DerivedMatches derived = DerivedMatches.of(this, sight, isNew ? context.steadyUs() : LineHistory.EVER_US);
         matches = derived;
+        if (isNew) {
+            held.begins(sight.bags());
+        }
         Match current = derived.timeline.current();
         if (inherited != null && current != null) {
             derived.verdicts.inheritDebt();
@@ -231,6 +234,9 @@ abstract sealed class Trigger implements TransactionSpec.Owner permits MatchTrig
 
     /** The match that a retired rule owed is missed, unless its new text meets that too, with the same events, and owes it from now on. */
     final void bequeath(@Nullable Trigger heir, String why) {
+        if (heir != null) {
+            heir.held.inheritDates(held);
+        }
         OwedFiring due = owed != null ? owed : inherited;
         dropOwed();
         Match current = matches == null ? null : matches.timeline.current();

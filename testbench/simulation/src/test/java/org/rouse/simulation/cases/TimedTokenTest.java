@@ -66,6 +66,27 @@ class TimedTokenTest {
         assertThat(stage.play(35).commits("act").get(0).decidedUs() / 1_000_000).isEqualTo(firedS);
     }
 
+    /** Below safety such a pool counts as requests that overlap and are each cancelled in time, since the two look the same. */
+    @ParameterizedTest
+    @CsvSource({"token, token", "first, second"})
+    void aRuleThatLentTokensKeepWaitingSaysSoOnce(String one, String other) {
+        Stage stage = new Stage(folder)
+                .actuators("a/lamp")
+                .rules("bag a/pool\nbag a/done\nbag a/open")
+                .rules(lines("rule act; when for 10s; rd a/open (1); get a/pool (_); do; put a/done (1); end"))
+                .request(1_000, "begin", NORMAL, lines("put a/open (1); put a/pool ('" + one + "')"));
+        for (int second = 4; second <= 33; second++) {
+            String token = second % 4 == 0 ? other : one;
+            stage.request(
+                    second * 1_000L,
+                    "k" + second,
+                    NORMAL,
+                    lines(second % 2 == 0 ? "put a/pool ('" + token + "')" : "get a/pool (_)"));
+        }
+
+        assertThat(stage.play(50).attempts("act")).map(Played::story).containsExactly("nok", "committed");
+    }
+
     @Test
     void aRequestIsNoReturnOfOneThatTheRuleItselfHasServed() {
         Played played = new Stage(folder)
