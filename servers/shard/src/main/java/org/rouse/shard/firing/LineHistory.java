@@ -60,6 +60,11 @@ final class LineHistory {
     private long blindFromUs = Long.MAX_VALUE;
 
     private long blindUntilUs = EVER_US;
+
+    /** What its bag held at the end of that time, and when a newer reading was first seen to break the line. */
+    private List<Entry> blindReadings = List.of();
+
+    private long brokenUs = Long.MAX_VALUE;
     private @Nullable SkippedReadings lastSkipped;
 
     /** How well the time of a step was watched. In a gap its tuples are only those of the step before. */
@@ -332,13 +337,15 @@ final class LineHistory {
             blindFromUs =
                     fromUs < blindUntilUs + MatchTimeline.BLUR_US ? Math.min(blindFromUs, earliestUs) : earliestUs;
             blindUntilUs = untilUs;
+            blindReadings = readings();
+            brokenUs = Long.MAX_VALUE;
         }
         unrenewed = isBlind && mayHold(last()) ? readings() : null;
         return true;
     }
 
     /**
-     * If the step at this time is among the first readings after a blind time, the room may have been so since that began. One
+     * If the step at this time is among the first readings after a blind time, the room may have been so since that began, unless an earlier one broke the line. One
      * that was kept through a blind time may be dated late. Otherwise this gives {@link Long#MAX_VALUE}.
      */
     long blindSinceUs(long stepUs) {
@@ -346,7 +353,8 @@ final class LineHistory {
             return Long.MAX_VALUE;
         }
         Step step = at(stepUs);
-        boolean isAmongTheFirst = stepUs >= blindUntilUs && stepUs < blindUntilUs + MatchTimeline.BLUR_US;
+        boolean isAmongTheFirst =
+                stepUs >= blindUntilUs && stepUs < Math.min(blindUntilUs + MatchTimeline.BLUR_US, brokenUs);
         return Math.min(
                 isAmongTheFirst ? blindFromUs : Long.MAX_VALUE, step.mayBeLate() ? step.earliestUs() : Long.MAX_VALUE);
     }
@@ -415,6 +423,14 @@ final class LineHistory {
         }
         loggedWatermarkUs = Math.min(loggedWatermarkUs, step.atUs);
         steps.add(step);
+        if (step.atUs >= blindUntilUs
+                && step.atUs < Math.min(blindUntilUs + MatchTimeline.BLUR_US, brokenUs)
+                && step.watch == Watch.OBSERVED
+                && !step.isGuess
+                && !mayHold(step)
+                && !blindReadings.containsAll(readings())) {
+            brokenUs = step.atUs;
+        }
         unlogged++;
     }
 

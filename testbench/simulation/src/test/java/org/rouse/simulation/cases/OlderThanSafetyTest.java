@@ -223,6 +223,22 @@ class OlderThanSafetyTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"kill, a/grill", "wipe, a/grill", "kill, b/grill", "wipe, b/grill"})
+    void aMatchThatBeginsAfreshJustAfterItsSensorsRestartIsServed(String fault, String grill) {
+        Played played = kitchen("a/gas")
+                .device(grill, "sensor", "0")
+                .rules(lines(
+                        "rule cook; when; rd " + grill + " ('v', 1); do; put a/fan ('v', 80); put a/gas ('v', 1); end"))
+                .sample(5_000, grill, 1, "")
+                .fault("at: 25s, do: " + fault + ", target: device " + grill + ", for: 1s")
+                .sample(26_500, grill, 0, "")
+                .sample(26_900, grill, 1, "")
+                .play(120);
+
+        assertThat(played.moves("a/gas")).endsWith(0L, 1L);
+    }
+
+    @ParameterizedTest
     @CsvSource({"rd, a/grill", "rd, b/grill", "get, a/grill", "get, b/grill"})
     void aSampleThatIsKeptThroughARestartAndAnOutageMakesNoNewerMatch(String verb, String grill) {
         Stage stage = verb.equals("get")
