@@ -63,4 +63,23 @@ Soak seed 328 was the swamped cell again. An overdue poll kept its place, but th
 
 The full cell six hops out, which failed on every second seed, had [another cause](bug-collisions-collapse-a-cell.md): a device was called again and again, and never asked. Its twenty seeds now pass.
 
-**Still open: a crowd.** Of 200 dampers three hops out, a fifth show late, by up to 1.8 s. Their acknowledgements alone need 2.1 s of the channel, and the copies of their commit 2.5 s. That is now the expected failure.
+**A crowd.** Of 200 dampers three hops out, a fifth showed late, by up to 1.8 s. Their acknowledgements alone need 2.1 s of the channel, and the copies of their commit 2.5 s. That is now the expected failure.
+
+**Polls stuck behind other work.** In rough seeds 61500019, 71500069 and 9800107 the first call of a poll came 4.8 s after the commit.
+
+| cause | fix |
+|---|---|
+| Calls for outcomes and votes took every address. | Up to three overdue polls go first in each call. |
+| A poll for a `safety` command never counted as overdue. | It does after a second. |
+| Nor did one whose device was also wanted for a vote, which waited behind a wide read. | It does. |
+| The time of an acknowledgement allowed for neither a queue nor slow calls. | It allows 0.5 s, and the length of a call. |
+
+In 16 bursts of 26 far rooms the longest lag was 4.0 to 5.3 s, and is now 3.5 to 4.7 s. `AcknowledgementTest` has two tests of it. The cost is that a far device's acknowledgement finds a ride less often.
+
+**Still open: a crowd, and collisions.** A crowd now acknowledges within 2.4 s. The longest lag of 200 far dampers, in two runs:
+
+| acknowledged within | 3.6 s | 2.4 s | 1.8 s | 1.2 s |
+|---|---|---|---|---|
+| lag | 6.9, 6.2 s | 5.6, 5.3 s | 6.3, 5.7 s | 6.8, 6.8 s |
+
+Earlier ones hold up the copies of the commit. Pressing a crowd's polls gained nothing. Where frames collide, the lag of 60 far dampers still reaches 8 s.

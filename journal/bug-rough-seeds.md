@@ -1,11 +1,12 @@
 # Rough cells miss other time limits
 
-**Open, and untraced.** `OpenSeedsTest` plays these seeds of `soak --rough`. All have far links.
+**Found by.** `soak --rough`. All these seeds have far links, and `OpenSeedsTest` plays them.
 
-| Seeds | Workload | Check |
-|---|---|---|
-| 10500015 | `read-all` | `no-bag-blocked`: a rule on 92 rooms ran out of time thrice in 74 s, naming a bag that nobody held. |
-| 10500111, 61500019 | `power-back` | `shown-in-time` |
-| 61500054 | `daylight` | `starved` |
+| Seeds | Workload | Check | Cause |
+|---|---|---|---|
+| 61500019 | `power-back` | `shown-in-time` | [A poll waited behind other calls](bug-applied-shown-late.md). Mended. |
+| 10500111 | `power-back` | `shown-in-time` | It had stopped failing before it was traced. |
+| 61500054 | `daylight` | `starved` | [The votes of 81 blinds collided](bug-collisions-collapse-a-cell.md#traced-frame-by-frame). Mended. |
+| 10500015 | `read-all` | `no-bag-blocked` | [A read that is too wide](bug-wide-read-never-commits.md#refusals) ran out of time thrice, naming the same sensor. |
 
-The rough seeds that fail only `slow-recovery` have [their own entry](bug-slow-recovery.md).
+**Still open.** Seed 10500015 is refused with its cause and an alarm, and so fails `slow-recovery`. Other wide reads can still fail `no-bag-blocked`, since every result names a bag.

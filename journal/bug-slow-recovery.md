@@ -1,13 +1,10 @@
 # A lasting match in a rough cell is not served within 30 s
 
-**Open, and untraced.** `OpenSeedsTest` plays these seeds of `soak --rough`, which fail `slow-recovery`.
+**Found by.** `soak --rough`, whose check `slow-recovery` these seeds failed. `OpenSeedsTest` plays them.
 
-| Workload | Seeds | Conditions |
-|---|---|---|
-| `read-all` | 10500061, 10500089, 10500169, 61400001 | Far links. All but the first have collisions. |
-| `crowded-alarm` | 10500065, 61401190 | Far links and collisions. |
-| `all-at-once`; `outage` | 10500190; 61500014 | The same. |
-| `deep` | 10500193 | Collisions. |
-
-By their conditions, the first row looks like [a wide read](bug-wide-read-never-commits.md) and the others like
-[a collapse under collisions](bug-collisions-collapse-a-cell.md). No trace confirms that.
+| Workload | Seeds | Cause | |
+|---|---|---|---|
+| `all-at-once`, `deep`, `read-all`, `crowded-alarm` | 10500190, 10500193, 10500089, 61401190 | [Collisions](bug-collisions-collapse-a-cell.md#traced-frame-by-frame) | Mended |
+| `read-all` | 10500061, 10500169, 61400001 | [A read](bug-wide-read-never-commits.md#refusals) of 54 to 92 far sensors in a cell, with slow calls or collisions | Open |
+| `crowded-alarm` | 10500065 | 190 far dampers whose frames collide need a longer deadline, as their alarm says. | Open |
+| `outage` | 61500014 | [A colliding cell near its limit works off its backlog slowly.](bug-collisions-collapse-a-cell.md#still-open) | Open |

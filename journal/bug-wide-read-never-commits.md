@@ -37,3 +37,26 @@ All three have the worst links. In each, a round runs to its deadline of 5 s, an
 | 3006 | 48 sensors | Frames collide, three pairs in ten are hidden, losses come in bursts, and a fifth of the frames come late. |
 | 3017 | 125 dampers, at `safety` | Frames collide. |
 | 9800107 | 82 sensors | A call takes 50 ms. A bystander's part there also [showed late](bug-applied-shown-late.md), at 5.3 s. |
+
+## Refusals
+
+Seed 3017 is [served now](bug-collisions-collapse-a-cell.md#traced-frame-by-frame). The refusals of the others had three faults.
+
+| fault | now |
+|---|---|
+| A read that the estimate let pass, and whose votes kept going stale, blamed a healthy sensor and raised no alarm. | Once all have answered and three or more are being asked again, the result names the cell and `crowded` is raised. |
+| One unlucky round shut out a read that mostly fits, for 30 s. | If the channel has the time for its votes, the first refusal lasts 8 s. |
+| A hopeless read was tried until its breaker opened, and its results then said `budget`. | After a second failure in which all answered, it is refused with its cause for 120 s. |
+
+`ShortOfAirtimeTest.aReadThatIsTooWideIsRefusedWithAnAlarmAndSeldomTriedAgain` shows the last. The first two have no test of their own. Reads near the limit still end in `budget` at times.
+
+**What the channel could carry.** Three hops that each lose a fifth pass 0.51 of the frames, so a question and its answer both arrive 0.26 of the time.
+
+| | a vote takes | votes in 1.9 s |
+|---|---|---|
+| Any protocol: the votes' own 4.8 hops of 2.2 ms | 10.5 ms | 181 |
+| Each is called by name, eight to a call of 28 ms | 13 ms | 142 |
+| The same with slow calls, of 66 ms | 31 ms | 60 |
+| Frames collide, and each try has its 8.5 ms alone | 33 ms | 58 |
+
+The unluckiest sensor adds about half a second. Rough seeds read up to 100 in a cell, which is beyond the last two rows but not the first. So they are not shown to be beyond every protocol, and `slow-recovery` still demands them.

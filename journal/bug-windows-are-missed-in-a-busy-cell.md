@@ -38,3 +38,17 @@ With 5 s it was served on all five. An alarm of 10 s was served on all five with
 ## Still open
 
 At the peak, an alarm of 10 s on 45 dampers goes unserved with a wake period of 0.5 s. On that site it also did with 3 s, unlike the figures above. `RadioFiguresTest` has the expected failure.
+
+**Traced.** A period of 0.5 s has a window of 5 ms. The search rode in frames of about 100 bytes, whose last hop takes 5.4 ms, so it could never be heard.
+
+**Mended in part.** `ShortWindows`. While a `safety` rule seeks a device with a period under 2 s, three frames in four only seek, and other votes stand back for up to 8 s. A device that is not found holds nobody up again until it has been heard.
+
+| alarm of 10 s, period of 1 s, 8 sites | served |
+|---|---|
+| Before | 1 |
+| Short frames | 4 |
+| And other votes stand back | 6 |
+
+**Cost.** Those runs of 40 s commit 5 to 10% fewer of the rooms' firings.
+
+**What stays.** At 0.5 s none of five sites is served. The devices' own reports and acknowledgements leave room for a search only every 13 ms, and a frame of 2.6 ms then fits about one window in five. The attempt ends as `unreachable`.

@@ -73,25 +73,28 @@ class OpenSeedsTest {
     }
 
     @Test
-    @KnownBug(name = "slow-recovery", failsWith = "slow-recovery")
-    void aLastingMatchInARoughCellIsServedWithinThirtySeconds() {
+    void roughCellsWhoseVotesCollidedOrWhosePollsWaitedKeepEveryLimit() {
         assertAllHold(
                 seed -> Soak.runRough(seed, null),
-                10_500_061,
                 10_500_190,
                 10_500_089,
                 10_500_193,
-                10_500_169,
-                61_400_001,
                 61_401_190,
-                10_500_065,
-                61_500_014);
+                61_500_054,
+                61_500_019,
+                10_500_111);
+    }
+
+    @Test
+    @KnownBug(name = "slow-recovery", failsWith = "slow-recovery")
+    void aLastingMatchInARoughCellIsServedWithinThirtySeconds() {
+        assertAllHold(seed -> Soak.runRough(seed, null), 10_500_061, 10_500_169, 61_400_001, 10_500_065, 61_500_014);
     }
 
     @Test
     @KnownBug(name = "rough-seeds", failsWith = "the time limits of seed")
     void noBagOrRuleOfARoughCellStaysStuckAndEachCommandIsShownInTime() {
-        for (long seed : new long[] {10_500_015, 61_500_054, 61_500_019, 10_500_111}) {
+        for (long seed : new long[] {10_500_015, 71_500_472}) {
             assertThat(Soak.runRough(seed, null).failures())
                     .allMatch(failure -> failure.matches("(?s)(no-bag-blocked|slow-recovery|starved|shown-in-time):.*"))
                     .as("the time limits of seed %d", seed)
