@@ -21,4 +21,4 @@ A part names an event by its sample's number, so the device passes over numbers 
 
 **Tests.** `RestoredDevicesTest.anEventThatNobodyHasTakenOutlastsAPauseAndIsTakenOnce` and `anEventThatALostCommitTookDoesNotComeBack`.
 
-**Still open.** An independent test lost an event with an hour to live, and a `never` event that occurred during the pause. No rule read them, and no alarm was raised. The cases `rejoin-drops-events:expiring` and `:in-the-pause` are expected to fail.
+**Still open.** An independent test lost an event with an hour to live, and a `never` event that occurred during the pause. No rule read them, and no alarm was raised. The cases `rejoin-drops-events:expiring` and `:in-the-pause` are expected to fail. After a forced recovery, such events also vanished with no `missed` where a rule of another building takes them. A `never` event in a pause now raises `overflow`, as `RestoredDevicesTest.aLastingEventThatOccursInAPauseIsNotLostInSilence` shows, but it is still lost.

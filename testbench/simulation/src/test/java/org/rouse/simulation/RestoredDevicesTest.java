@@ -162,6 +162,17 @@ class RestoredDevicesTest {
     }
 
     @Test
+    void aLastingEventThatOccursInAPauseIsNotLostInSilence() {
+        press();
+        shop.await(shop.repairs().pause(List.of("b1"), "ann", "a drill"));
+        shop.sample("b1/co2", "press", 8);
+        assertThat(shop.findings()).isEmpty();
+        shop.resume();
+
+        assertThat(shop.alarms("b1")).contains("overflow");
+    }
+
+    @Test
     void aBriefHoldThatAResumeWouldEndIsAFindingWhileItLasts() {
         shop.commit("hold b1/fan (\"speed\", 7) for 60s");
         shop.await(shop.repairs().pause(List.of("b1"), "ann", "a drill"));

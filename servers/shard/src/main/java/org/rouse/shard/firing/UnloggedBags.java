@@ -124,7 +124,7 @@ final class UnloggedBags implements Bags {
                 onChange.accept(device.getName(), takenUs);
             }
             if (sample.getKind() == Sample.Kind.OVERFLOW) {
-                raiseOverflow(device.getName());
+                raiseOverflow(device.getName(), "it reported in a pause that it had lost events");
             }
         }
         if (isNew || said.heardUpTo != before) {
@@ -146,13 +146,13 @@ final class UnloggedBags implements Bags {
     }
 
     /** No rule can be held against an event that was never told, and the device will not repeat this news. */
-    private void raiseOverflow(String device) {
+    private void raiseOverflow(String device, String text) {
         context.log()
                 .record(Fact.newBuilder()
                         .setRaised(Alarm.newBuilder()
                                 .setKind("overflow")
                                 .setSubject(device)
-                                .setText("it reported in a pause that it had lost events")
+                                .setText(text)
                                 .setSinceUs(context.loop().wallUs())));
     }
 
@@ -215,6 +215,12 @@ final class UnloggedBags implements Bags {
                         Tuple.point(point.getName(), Protos.value(sample.getValue())))
                 : null;
         if (point.getRole() == PointSpec.Role.EVENT) {
+            if (entry != null && point.getExpiresMs() == 0) {
+                raiseOverflow(
+                        device.getName(),
+                        "it reported an event of " + point.getName()
+                                + " in a pause, which drops even those that never expire");
+            }
             said.event = entry;
             onChange.accept(device.getName(), takenUs);
             said.event = null;
