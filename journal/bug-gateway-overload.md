@@ -98,3 +98,26 @@ This concerns the pacing alone. A gateway or shard that is short of time is now 
 That is longer than the test's half minute, so it stays the expected failure.
 
 `benchmarks/overload gateways --cells 80 --share 0.3` shows the late actions. [Credits](credits.md) did not mend it.
+
+## Shortages that outlast the limits
+
+**Found by** the independent check at half the peak's size on 5 cores (`--peak --buildings 7 --cells 150 --firings 1000 --clients 16 --seed 48211 --lasting rolling`), by `benchmarks/overload` with its shortage lengthened to 40 s,
+and by simulated shortages of 55 s whose record was judged without its faults. On 8 cores the half peak kept every limit on locks, commands and holds before any of these fixes (seed 72001).
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| Two long holds ended 21 and 23 s late. Their devices had lost power. | The release that ends a hold waited for a turn like new work, and was shed. | It takes its turn at once. | `ShedWorkTest`: 25 s late before |
+| 196,000 firings were shed, beside 260,000 commits. | Each waiting rule was refused every 4 s, and each refusal is logged and kept. | `ShedRules`: it stands aside, and is called back as fast as others are served. | `ShedWorkTest`: 776 refusals in a minute before, about 160 after |
+| 31 matches had no result in 30 s, with coordinators at a quarter. | A report waited 20 s at its gateway, its firing 4 s for a turn, and the log took the rest. | A firing whose match is 15 s old and has no result is refused at once if its leader has no time for it. | `LongShortageTest` |
+| Simulated coordinators at a tenth spent about two fifths of their time on probes and detours, and locks lasted 31 to 50 s. | A late echo counted as none. A probe that came back late through a relay moved a working route there. | A route is in doubt only from when its echo last moved on, and an outdated probe moves nothing. The longest lock was then 14 s. | `MeshRouteTest` |
+| Locks of 27 s, with real gateways at three tenths. | By reading, the few unasked frames that a starved gateway opens went to new reports, and not to devices that asked for an outcome. | A device that has been passed over for 2.5 s is heard. In a simulation at a fifth, the longest lock fell from 40 to 16 s. | `FrameQuotaTest` |
+
+**Not kept.** Passing reports on after 12 s in place of 20. Coordinators at an eighth then served 17% of the load, where `StarvedCampusTest` asks for 20%.
+
+**Cost.** While a shortage lasts, a shed rule is tried as rarely as every 24 s. A starved gateway opens more frames. A link that is cut while its coordinator is slow gets its detour up to 3 s later. No format changes.
+
+**Still open.** Below some share a node cannot even read what it is sent at rest or by devices that repeat themselves, and no admission helps.
+In simulation, locks outlast 30 s with coordinators at 0.07 of what they need, and with gateways at 0.18. A gateway at 0.15 spends three quarters of its time on frames that it drops. Devices would have to repeat more rarely, which needs new firmware.
+`LongShortageTest` has the expected failure. `applied` also shows over 5 s late with coordinators at an eighth.
+
+`ShortOfTimeTest` still fails, with 6 of 60 rules held back for about 35 s. Not blaming the channel for a vote that a starved gateway explains left 7, and was not kept.

@@ -1,9 +1,16 @@
-# Two promises failed once at the peak (open)
+# An attempt blamed the battery for its own failed rounds
 
-**Found by.** `checks/independent/run --peak --blackouts --seed 72002`, at `3a615dc8`. Neither is traced, and neither has a test.
+**Found by.** `checks/independent/run --peak --blackouts --seed 72002`, at `3a615dc8`.
 
-**`budget-is-earned`.** One attempt of a turnstile's rule, whose home is in another building, aborted after 5 s with `budget`: "it keeps failing, and is held back for 1 s". No outcome had yet failed on that device.
-Its next attempt was `unreachable`, and the one after committed. By guess, three rounds failed inside the one attempt and opened [its breaker](../docs/guide/batteries.md#after-failures).
-The abort should then name what made them fail, and not the battery.
+**How it showed.** One attempt of a turnstile's rule aborted after 5 s with `budget`: "it keeps failing, and is held back for 1 s". No outcome had yet failed on that device, so `budget-is-earned` failed.
 
-**`rejoins-in-time`.** A restarted coordinator had not rejoined after 5.5 s, and the bound is 5 s. On 16 cores that took up to 26 s. Saving snapshots four at a time helped a slow disk, and not a node that is short of processor time.
+**Cause.** Three rounds can fail inside one attempt, and open [its breaker](../docs/guide/batteries.md#after-failures). The attempt then waited for the breaker, and its record named only that last obstacle.
+That run's record is gone, but a directed test gives the same abort.
+
+**Fix.** An attempt that runs out of time behind a breaker names what stopped its own last round, if that woke devices. The breaker still opens, since the waste was real.
+
+**Cost.** None.
+
+**Test.** `EarnedBudgetTest`.
+
+The same run had [a slow rejoin](bug-rejoin-by-snapshots-is-slow.md).

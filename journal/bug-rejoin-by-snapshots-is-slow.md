@@ -18,3 +18,10 @@ A node's own snapshots stay in the one lane, since the history must be on disk b
 **What stays.** A member may count only once it holds all that it may have promised before, so the time grows with the data and falls with the machine's speed. No fixed bound holds on every machine.
 
 **Tests.** `RejoiningTest`. It has a busy disk in place of a busy processor, which the virtual clock cannot count.
+
+## At the peak (open)
+
+At half the peak's size, rejoins took up to 26 s on 8 full cores, and up to 36 s on 5. Two restarted coordinators were profiled for their first 20 s on the 5. Each got 13 s of processor time.
+The compilers took 41% of it, and the replay 13%, of which a quarter was parsing rules. So those two lacked the processor time that the promise asks for. Nothing was changed.
+
+After a power cut all coordinators are that cold at once. On 8 cores next to nothing committed for 25 s.

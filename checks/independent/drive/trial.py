@@ -10,7 +10,7 @@ from drills import player
 from drills.annex import Annex
 from drills.desk import Desk
 
-from . import archives
+from . import archives, processor
 from .attendant import attend
 from .backlog import Backlog
 from .backup import saved_items, waiting_items
@@ -71,6 +71,7 @@ class Trial:
     def _play(self):
         self._spawn(self._device_logs.follow, self._stop_watching)
         self._cluster.found()
+        self._spawn(processor.follow, self._record, self._stop_load)
         self._watch_outcomes()
         self._spawn(attend, self._cluster, self._campus.buildings, self._record, self._stop_attending)
         self._say("every device has joined")

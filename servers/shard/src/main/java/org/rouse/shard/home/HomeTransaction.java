@@ -401,7 +401,7 @@ public final class HomeTransaction {
                     return;
                 }
             }
-            Progress crowded = work.owner().endsAcceptedWork() ? null : home.turns.take(this, script);
+            Progress crowded = home.turns.take(this, script);
             if (crowded != null) {
                 if (home.turns.comesSoon(this)) {
                     home.participant.devices().keepOffers(script.homeBags());
