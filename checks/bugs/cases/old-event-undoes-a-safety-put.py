@@ -9,7 +9,7 @@ EDITED = variant("edited")
 RULE = """bag h/tokens
 rule cook; deadline %s; when; get h/button ("pressed", _); %s put h/gas ("open", true); end
 """
-TOKEN = "do; get h/tokens (_);" if EDITED else "get h/tokens (_); do;"
+TOKEN = "do; rd h/tokens (_);" if EDITED else "get h/tokens (_); do;"
 lab = Lab(tables("h/button,h/gw,1,yes,yes\nh/gas,h/gw,1,yes,yes\n",
                  "h/button,pressed,event,boolean,\nh/gas,open,actuator,boolean,false\n", RULE % ("2s", TOKEN)))
 lab.start()

@@ -94,7 +94,10 @@ public final class RouseClient {
             long spentMs = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startedNs) * 1000;
             long leftMs = Math.max(Math.min(deadlineMs, LEAST_DEADLINE_MS), deadlineMs - spentMs);
             Submission body = new Submission(transaction.key(), transaction.lines(), leftMs, transaction.priority());
-            return exchange(server.open("POST", "/v1/transactions", TRY), Json.write(body), Answer.class);
+            HttpURLConnection attempt = server.open("POST", "/v1/transactions", TRY);
+            attempt.setRequestProperty(
+                    "Rouse-Age-Ms", Long.toString(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNs)));
+            return exchange(attempt, Json.write(body), Answer.class);
         });
     }
 
