@@ -6,6 +6,8 @@
 
 **Cause.** Only the command in force at a restart is [judged by its interlocks](bug-restarted-pump-runs-against-its-valve.md), and 0 is safe. Afterward a silent valve counts as standing where it was last seen.
 
-**Open.** Judging every command that lay under a hold at a restart would make the ends of holds wait for the coordinators, which they must not. The gateway would have to know which values its interlocks forbid.
+**Fix.** A lease names the points that are in an interlock. The gateway notes which command was in force when the equipment or the gateway restarted. If a hold then ends at such a point and uncovers a value other than zero or false, that value is judged as a lost command is. Judging every uncovered command was passed over, since stops would wait for the coordinators.
 
-**Test.** `LostCommandsTest.aPumpThatWasHeldOffThroughThePowerCutWaitsForItsValve`, an expected failure.
+**Cost.** That end of a hold needs the coordinators. One new field on the wire, and none in the log.
+
+**Test.** `LostCommandsTest.aPumpThatWasHeldOffThroughThePowerCutWaitsForItsValve`.

@@ -6,6 +6,10 @@
 
 **Cause.** Without a `hardware_id`, the edit reads as one device that leaves and another that arrives.
 
-**Open.** Refusing every edit that removes wired equipment and adds some would refuse each real exchange too. Make the two changes in separate edits, or give the device a `hardware_id`.
+**Fix.** The edit is refused, with the way out, if a Modbus device with an `initial` value arrives at a gateway as one with the same output registers leaves it. Guessing the heir was passed over, since a new drive would then get another's commands.
 
-**Test.** `ModbusLimitsTest.aFanThatIsRenamedAsItsAddressChangesRunsOn`, an expected failure.
+**Cost.** A real exchange of that shape takes two edits.
+
+**Not covered.** An edit that changes the gateway as well, or the output registers.
+
+**Test.** `ModbusLimitsTest.aFanThatIsRenamedAsItsAddressChangesRunsOn`.

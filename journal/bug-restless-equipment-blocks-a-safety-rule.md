@@ -12,6 +12,6 @@ The first try gave the sampler all the waiting reports to merge one by one. The 
 
 **Cost.** Such a device's readings are some seconds old, and its gaps can raise `missed`.
 
-**Still open.** The reading arrives, and the rule raises `blocked`, but the device does not vote while its flood lasts.
+**The rest of the fix.** A vote waits only for reports that change a point that it reads. If that point is itself restless, and a flood was merged in the last 10 s, a `safety` vote has the queue merged at once.
 
-**Test.** `LateReportsTest.aFloodOfPromptReportsKeepsNoAlarmWaitingForLong` and `reportsThatPileUpWhileTheCoordinatorsAreAwayAreNoFlood`, and the open case of this name in `checks/bugs`.
+**Tests.** `LateReportsTest.aSafetyRuleCommitsOnADeviceThatFloods`, `aFloodOfPromptReportsKeepsNoAlarmWaitingForLong` and `reportsThatPileUpWhileTheCoordinatorsAreAwayAreNoFlood`, and the case of this name in `checks/bugs`.

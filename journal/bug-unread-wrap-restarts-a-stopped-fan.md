@@ -6,6 +6,10 @@
 
 **Cause.** Any fall from below the top of the range counts as a restart.
 
-**Open.** The gateway would have to save when it read the uptime, and learn how fast it counts. A `restarts` signal has no such doubt.
+**Fix.** The gateway saves the date with the uptime. A fall is no restart if the counter would have come to that value in the time that has passed. No column gives the unit, so `UptimeWrap` tries 1, 10 and 100 ms, a second and a minute. Learning the unit was passed over: a gateway may see no tick before it dies.
 
-**Test.** `TakingBackTest.anUptimeThatRunsOverWhileTheGatewayIsDownIsNoRestart`, an expected failure.
+**Cost.** A restart within about 5 s, and a thousandth of the time unread, of the moment of a wrap shows as `override`. The gateway's file has a new field.
+
+**Not covered.** Other units, a file of 0.4.0, and a gateway whose clock is stepped meanwhile. A `restarts` signal has no such doubt.
+
+**Tests.** `TakingBackTest.anUptimeThatRunsOverWhileTheGatewayIsDownIsNoRestart` and `anUptimeThatFallsInASilenceIsARestartUnlessTheTimeExplainsIt`.

@@ -17,6 +17,7 @@ import org.rouse.messages.proto.RegisterSpec.Format;
 import org.rouse.messages.proto.RegisterSpec.Table;
 import org.rouse.messages.proto.ValueData;
 import org.rouse.proxy.ReadbackCheck;
+import org.rouse.proxy.UptimeWrap;
 import org.rouse.tuples.Value;
 
 /** Where one point is in the equipment, and how its value is written there. */
@@ -48,14 +49,26 @@ record Register(
 
     /** Whether a counter with this reading is in the last 256th of what the register holds. */
     boolean isAboutToWrap(Value reading) {
+        return !isFloat()
+                && reading instanceof Value.Decimal count
+                && raw(count.number()).doubleValue() >= countsToWrap() * 255 / 256;
+    }
+
+    boolean wrapsTo(Value before, Value reading, double seconds) {
+        return !isFloat()
+                && before instanceof Value.Decimal from
+                && reading instanceof Value.Decimal to
+                && UptimeWrap.explains(
+                        raw(from.number()).doubleValue(), raw(to.number()).doubleValue(), countsToWrap(), seconds);
+    }
+
+    private double countsToWrap() {
         int bits =
                 switch (spec.getFormat()) {
                     case INT16, INT32, INT64 -> WORD_BITS * width() - 1;
                     default -> WORD_BITS * width();
                 };
-        return !isFloat()
-                && reading instanceof Value.Decimal count
-                && raw(count.number()).doubleValue() >= Math.scalb(255.0 / 256, bits);
+        return Math.scalb(1.0, bits);
     }
 
     /** The register that shows this point's value: its feedback, or itself. Null if it is write-only. */

@@ -50,6 +50,11 @@ record RegisterGauge(Register register) implements ReadbackCheck {
         return register.isAboutToWrap(reading);
     }
 
+    @Override
+    public boolean wrapsTo(Value before, Value reading, double seconds) {
+        return register.wrapsTo(before, reading, seconds);
+    }
+
     private BigDecimal step() {
         return ((Value.Decimal) Protos.value(register.spec().getScale()))
                 .number()

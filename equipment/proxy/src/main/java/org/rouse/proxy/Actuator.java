@@ -50,6 +50,13 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
         static Command of(Value value) {
             return new Command(0, value, false);
         }
+
+        /** Whether the value is zero or false, which starts no motor. */
+        boolean isStop() {
+            return value.equals(Value.of(false))
+                    || (value instanceof Value.Decimal decimal
+                            && decimal.number().signum() == 0);
+        }
     }
 
     /** A command that the equipment took, and what it has {@code shown} for it. */
@@ -102,6 +109,8 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
     enum Cause {
         /** The equipment took a write, and shows something else. */
         NOT_KEPT,
+        /** It was found so, with no record of any write. Nobody has been seen to change it, so a stop is written. */
+        PRESUMED,
         /** A restart that no signal shows looks so too. */
         OTHER_WRITER
     }
@@ -114,6 +123,11 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
 
     /** A commit or the end of a hold has changed the top of the priority array. */
     Actuator want(@Nullable Command next) {
+        if (state instanceof Changed found && isPresumed() && next != null && next.isStop() && !next.endsHold) {
+            boolean isUnread = found.reading.equals(Equipment.NOT_A_NUMBER);
+            return new Actuator(
+                    next, isUnread ? null : new Stood(Command.of(found.reading), found.reading), inDoubt, Owed.FRESH);
+        }
         if (state instanceof Changed changed && (changed.cause != Cause.NOT_KEPT || next == null)) {
             return new Actuator(next, stood, inDoubt, state);
         }
@@ -276,11 +290,11 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
             boolean drifts = point.reading() == Reading.FEEDBACK && isNotKept();
             return value.equals(stood.shown) || drifts
                     ? notKept(seen)
-                    : withDoubts(List.of()).changed(seen);
+                    : withDoubts(List.of()).changed(point, seen);
         }
         Optional<Value> landed = moved ? landed(point, value) : Optional.empty();
         if (moved && landed.isEmpty()) {
-            return seen.atUs < settlesUs() ? this : changed(seen);
+            return seen.atUs < settlesUs() ? this : changed(point, seen);
         }
         return new Actuator(
                 wanted,
@@ -302,6 +316,10 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
     /** Whether Rouse commands the point, and never to this. Such a value shows another writer even if it is only an echo. */
     boolean isAnothers(Point point, Seen seen) {
         return wanted != null && !point.readbackCheck().shows(seen.value, wanted.value) && !explains(point, seen);
+    }
+
+    boolean isPresumed() {
+        return state instanceof Changed changed && changed.cause == Cause.PRESUMED;
     }
 
     boolean isNotKept() {
@@ -347,7 +365,9 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
             return new Actuator(
                     wanted, new Stood(Command.of(seen.value), seen.value), inDoubt, new Owed(new Wiped(), LONG_AGO));
         }
-        return taken.wasUnwatched ? new Actuator(wanted, lastLeft(), List.of(), state).changed(seen) : notKept(seen);
+        return taken.wasUnwatched
+                ? new Actuator(wanted, lastLeft(), List.of(), state).changed(point, seen)
+                : notKept(seen);
     }
 
     private State owedAgain() {
@@ -402,8 +422,11 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
                 new Changed(Cause.NOT_KEPT, seen.value, state instanceof Changed was ? was.request : seen.request));
     }
 
-    private Actuator changed(Seen seen) {
+    private Actuator changed(Point point, Seen seen) {
         if (state instanceof Changed was) {
+            if (isPresumed() && (was.reading.equals(Equipment.NOT_A_NUMBER) || point.reading() == Reading.FEEDBACK)) {
+                return in(new Changed(Cause.PRESUMED, seen.value, was.request));
+            }
             boolean isAsFound = was.reading.equals(seen.value) && was.cause != Cause.NOT_KEPT;
             return isAsFound ? this : in(new Changed(Cause.OTHER_WRITER, seen.value, was.request));
         }

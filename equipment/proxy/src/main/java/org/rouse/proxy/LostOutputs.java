@@ -23,6 +23,29 @@ final class LostOutputs {
     /** By point, the newest tuple that has been withheld. It outlasts a hold that covers that command for a while. */
     private final Map<Integer, Long> withheldUpTo = new HashMap<>();
 
+    /** By point, the tuple that was in force when the equipment or its gateway restarted. Nobody has judged the commands under it. */
+    private final Map<Integer, Long> inForceAtRestart = new HashMap<>();
+
+    private List<Integer> interlocked = List.of();
+
+    void noteInterlocked(List<Integer> these) {
+        interlocked = these;
+    }
+
+    void noteRestart(int point, long tuple) {
+        inForceAtRestart.put(point, tuple);
+    }
+
+    /** The output runs at this tuple's command. */
+    void noteRunning(int point, long tuple) {
+        inForceAtRestart.computeIfPresent(point, (same, top) -> tuple == top ? top : null);
+    }
+
+    /** Whether an interlock has yet to judge this tuple, which the end of a hold has uncovered. */
+    boolean isUnjudged(int point, long tuple) {
+        return interlocked.contains(point) && inForceAtRestart.getOrDefault(point, tuple) != tuple;
+    }
+
     Set<Integer> points() {
         return Collections.unmodifiableSet(points);
     }

@@ -38,6 +38,7 @@ public final class OutputRecords {
                 .setPlace(point.place())
                 .setOverridden(isOverridden)
                 .addAllCovered(covered.stream().map(Protos::data).toList())
+                .setPresumed(output.isPresumed())
                 .addAllMayShow(mayShow.distinct().map(Protos::data).toList());
         if (wanted != null
                 && output.state() instanceof Actuator.Taken
@@ -59,7 +60,7 @@ public final class OutputRecords {
     static WrittenOutputs file(
             Equipment equipment,
             Map<String, WrittenOutputs.Output> outputs,
-            Map<Integer, Value> signals,
+            Map<Integer, Signals.Dated> signals,
             boolean adopting) {
         boolean isAtRest = outputs.values().stream().allMatch(each -> each.getMayShowCount() == 0 && !each.hasShown());
         WrittenOutputs.Builder file = WrittenOutputs.newBuilder()
@@ -68,11 +69,12 @@ public final class OutputRecords {
                 .setAdopting(adopting);
         equipment.where(point -> point.signal() != Equipment.Signal.NONE).forEach(point -> Optional.ofNullable(
                         signals.get(point))
-                .ifPresent(value -> file.putSignals(
+                .ifPresent(reading -> file.putSignals(
                         equipment.nameOf(point),
                         WrittenOutputs.Signal.newBuilder()
                                 .setPlace(equipment.point(point).place())
-                                .setValue(Protos.data(value))
+                                .setValue(Protos.data(reading.value()))
+                                .setReadWallUs(reading.wallUs())
                                 .build())));
         return file.build();
     }
@@ -108,7 +110,7 @@ public final class OutputRecords {
         Command command = new Command(record.getTuple(), Protos.value(record.getValue()), false);
         Stood stood = new Stood(command, record.hasShown() ? Protos.value(record.getShown()) : command.value());
         if (record.getOverridden()) {
-            return overridden(stood).withDoubts(inDoubt);
+            return overridden(stood, record.getPresumed()).withDoubts(inDoubt);
         }
         // Before format 3, what stood in place of a value was kept in words. The next reading tells it again.
         return record.getInsteadCount() > 0
@@ -122,9 +124,9 @@ public final class OutputRecords {
     }
 
     /** An override that a record tells of, until a reading says what the register shows. */
-    static Actuator overridden(Stood stood) {
-        return new Actuator(
-                null, stood, List.of(), new Changed(Actuator.Cause.OTHER_WRITER, Equipment.NOT_A_NUMBER, 0));
+    static Actuator overridden(Stood stood, boolean isPresumed) {
+        Actuator.Cause cause = isPresumed ? Actuator.Cause.PRESUMED : Actuator.Cause.OTHER_WRITER;
+        return new Actuator(null, stood, List.of(), new Changed(cause, Equipment.NOT_A_NUMBER, 0));
     }
 
     static WrittenOutputs.Output recalled(KnownOutput logged) {

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -53,6 +54,9 @@ final class Outputs {
     /** An override is known of at some point that has no record, so the snapshot is taken note of there, and not written. */
     private boolean adopting;
 
+    /** Whether that override has been seen, and is not just presumed. */
+    private boolean knowsOfAWriter;
+
     /** The file's records by name, and the points whose records are out of date. */
     private final Map<String, WrittenOutputs.Output> records = new TreeMap<>();
 
@@ -65,10 +69,15 @@ final class Outputs {
     record Line(int point, @Nullable Command command, boolean replacesATimedHold) {}
 
     /** What the shard has logged stands in for whatever the disk lacks. */
-    Outputs(Equipment equipment, EquipmentStore store, List<KnownOutput> logged, Runnable onSaved) {
+    Outputs(
+            Equipment equipment,
+            EquipmentStore store,
+            List<KnownOutput> logged,
+            LongSupplier wallUs,
+            Runnable onSaved) {
         this.equipment = equipment;
         WrittenOutputs stored = store.readOutputs();
-        signals = new Signals(equipment, stored);
+        signals = new Signals(equipment, stored, wallUs);
         reports = new OutputReports(equipment);
         file = new OutputFile(store, this::contents, onSaved);
         adopting = stored.getAdopting();
@@ -197,13 +206,14 @@ final class Outputs {
     void resume(Map<Integer, Command> wanted, Predicate<Command> isUnacknowledged) {
         List<Integer> open = new ArrayList<>();
         wanted.forEach((point, command) -> {
+            lost.noteRestart(point, command.tuple());
             Actuator before = at(point).vacantIfUnknown(equipment.point(point));
             Actuator.Stood stood = before.stood();
             boolean isReadable = equipment.point(point).isReadable();
             if (adopting && stood == null && isReadable) {
                 put(
                         point,
-                        OutputRecords.overridden(new Actuator.Stood(command, command.value()))
+                        OutputRecords.overridden(new Actuator.Stood(command, command.value()), !knowsOfAWriter)
                                 .resume(command));
             } else if (!isReadable && isUnacknowledged.test(command)) {
                 put(point, before.want(command));
@@ -273,6 +283,9 @@ final class Outputs {
 
     /** A timed hold has run out. If the output had lost it, there is nothing to end, and the command under it is a lost one too. */
     void uncover(int point, @Nullable Command under) {
+        if (under != null && !under.isStop() && lost.isUnjudged(point, under.tuple())) {
+            lost.noteWithheld(point, under.tuple());
+        }
         Actuator.Stood stood = at(point).stood();
         boolean isUnwritten = at(point).inDoubt().isEmpty()
                 && (stood == null || stood.command().tuple() == 0);
@@ -424,8 +437,9 @@ final class Outputs {
         signals.forget();
     }
 
-    /** The shard knows of an override. If nothing here does, it is at a point that a lost file or an edit has left unknown. */
-    void adoptIfUnknown() {
+    /** The shard knows of an override, or cannot rule one out. If nothing here does, it is at a point that a lost file or an edit has left unknown. */
+    void adoptIfUnknown(boolean wasSeen) {
+        knowsOfAWriter |= wasSeen;
         adopting |= overrides().findAny().isEmpty();
         file.touch();
     }
@@ -443,6 +457,14 @@ final class Outputs {
     /** Whether nothing may be written. An output that is only outranked holds up its own line, and no end of a hold. */
     boolean isTakenOver() {
         return signals.isLocal() || overrides().findAny().isPresent();
+    }
+
+    /** Whether there are overrides, and all of them are only presumed. */
+    boolean isOnlyPresumedTakenOver() {
+        return isTakenOver()
+                && !signals.isLocal()
+                && reports.otherWriter().isEmpty()
+                && overrides().allMatch(point -> at(point).isPresumed());
     }
 
     /** Why no vote is given, if somebody else has some of the equipment. */
@@ -553,7 +575,7 @@ final class Outputs {
     }
 
     private void sawSignal(int point, Value value, long request) {
-        Map<Integer, Value> stored = signals.stored();
+        Map<Integer, Signals.Dated> stored = signals.stored();
         long overridden = overrides().count();
         Signals.News news = signals.saw(point, value, request);
         if (news instanceof Signals.Restarted restarted) {
@@ -597,6 +619,7 @@ final class Outputs {
 
     private void takeBack(List<Integer> points) {
         hasLostCommands |= !points.isEmpty();
+        points.forEach(point -> lost.noteRestart(point, wantedTuple(point)));
         points.forEach(point -> put(point, at(point).takeBack(equipment.point(point))));
         points.stream().filter(unsettled::containsKey).forEach(lost::add);
         putInLine(points);
@@ -629,6 +652,9 @@ final class Outputs {
                     || output.state() instanceof Actuator.Standing
                     || output.state() instanceof Actuator.Taken) {
                 lost.remove(point, wantedTuple(point));
+                Optional.ofNullable(output.wanted())
+                        .filter(command -> !command.isStop())
+                        .ifPresent(command -> lost.noteRunning(point, command.tuple()));
             } else if (lost.wasWithheld(point, wantedTuple(point))) {
                 lost.add(point);
             }

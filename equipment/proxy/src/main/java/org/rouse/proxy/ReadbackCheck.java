@@ -65,6 +65,11 @@ public interface ReadbackCheck {
         return false;
     }
 
+    /** Whether an uptime that counts on from {@code before} for so long runs over and comes to the reading. */
+    default boolean wrapsTo(Value before, Value reading, double seconds) {
+        return false;
+    }
+
     static Value within(Value value, @Nullable BigDecimal min, @Nullable BigDecimal max) {
         if (!(value instanceof Value.Decimal decimal)) {
             return value;

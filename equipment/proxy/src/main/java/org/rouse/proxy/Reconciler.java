@@ -16,7 +16,8 @@ import org.rouse.proxy.Actuator.Taken;
  * Chooses the next request that brings a piece of equipment to what is wanted. It keeps nothing, and knows no protocol.
  *
  * <ol>
- *   <li>Nothing is written while any output is overridden, or without a fresh reading that would have shown it to be.
+ *   <li>Nothing is written while any output is overridden, or without a fresh reading that would have shown it to be. Only a stop gets
+ *       past an override that is merely presumed.
  *   <li>A part's lines are written in their order, each once the one before shows, the disk says that it may, and a lease allows it.
  *   <li>The end of a timed hold waits for no line and no disk. The files have the value under the hold, so a restart knows it.
  *   <li>An output that another writer outranks is written, which moves nothing. Its line does not show, so later lines wait, but for those that
@@ -95,7 +96,12 @@ final class Reconciler {
             return read(now, Stream.concat(now.lines.stream(), now.sight.signals.stream()), now.sight.isReadBack)
                     .orElseGet(Confirm::new);
         }
-        List<Write> writes = overrides.isEmpty() ? permitted(now) : List.of();
+        List<Write> writes = permitted(now).stream()
+                .filter(write -> overrides.stream()
+                        .allMatch(changed -> changed.cause() == Actuator.Cause.PRESUMED
+                                && write.command.isStop()
+                                && !write.command.endsHold()))
+                .toList();
         Optional<Write> due = writes.stream()
                 .filter(write -> owed(now, write).retryUs() <= now.nowUs)
                 .min(Comparator.comparingLong(write -> owed(now, write).retryUs()));

@@ -30,6 +30,7 @@ public final class ReportQueue {
     private @Nullable Stamp quickest;
     private @Nullable Stamp newest;
     private boolean hasLostSome;
+    private long floodedUntilUs = Long.MIN_VALUE;
     private long removedUs;
     private long lookedUs;
     private int waitingAtLook;
@@ -82,10 +83,25 @@ public final class ReportQueue {
             return;
         }
         if (isDraining && waiting.size() > waitingAtLook && !beginsLate()) {
+            floodedUntilUs = nowUs + 2 * FLOOD_US;
             merge();
         }
         lookedUs = nowUs;
         waitingAtLook = waiting.size();
+    }
+
+    /** Whether a waiting report has another value for the point, or follows a gap. */
+    boolean mayChange(int point, Value value) {
+        return waiting.stream()
+                .anyMatch(report -> report.followsGap
+                        || !report.readings.getOrDefault(point, value).equals(value));
+    }
+
+    /** A flood is merged soon in any case, so a {@code safety} vote need not wait for that. */
+    void mergeIfFlooded(long nowUs) {
+        if (nowUs < floodedUntilUs && waiting.size() > 1 && !beginsLate()) {
+            merge();
+        }
     }
 
     /** Leaves one report, with the newest reading of each sensor. */

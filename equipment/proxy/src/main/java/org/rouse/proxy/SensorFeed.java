@@ -2,6 +2,7 @@ package org.rouse.proxy;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.rouse.device.Reading;
 import org.rouse.device.Uptime;
 import org.rouse.device.memory.Backlog;
@@ -62,8 +63,18 @@ final class SensorFeed {
         asOfTheReports(sampler::tick);
     }
 
+    /** Whether the bag lacks the sensor's present reading, or a change on the way to it. */
+    boolean isBehindAt(int point, @Nullable Value present) {
+        Value inBag = sensed.get(point);
+        return isBehind() && (inBag == null || !inBag.equals(present) || reports.mayChange(point, inBag));
+    }
+
+    void skipAFlood() {
+        reports.mergeIfFlooded(loop.nowUs());
+    }
+
     /** Whether the bag lacks something that the sensors have reported. */
-    boolean isBehind() {
+    private boolean isBehind() {
         return reports.oldest() != null;
     }
 

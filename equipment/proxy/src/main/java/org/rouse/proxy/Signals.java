@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.WrittenOutputs;
@@ -15,12 +16,16 @@ final class Signals {
     private static final BigDecimal TWO = BigDecimal.valueOf(2);
 
     private final Equipment equipment;
+    private final LongSupplier wallUs;
     private final List<Integer> points;
-    private final Map<Integer, Value> last = new HashMap<>();
+    private final Map<Integer, Dated> last = new HashMap<>();
     /** An uptime is stored only when it has fallen or doubled, or each reading would cost a sync. */
-    private final Map<Integer, Value> stored = new HashMap<>();
+    private final Map<Integer, Dated> stored = new HashMap<>();
 
     private final Map<Integer, Long> readIn = new HashMap<>();
+
+    /** A reading with its time since 1970, which is zero unless it is an uptime's. */
+    record Dated(Value value, long wallUs) {}
 
     /** What a reading of a signal tells. */
     sealed interface News {}
@@ -30,13 +35,14 @@ final class Signals {
 
     record BackFromLocal() implements News {}
 
-    Signals(Equipment equipment, WrittenOutputs file) {
+    Signals(Equipment equipment, WrittenOutputs file, LongSupplier wallUs) {
+        this.wallUs = wallUs;
         this.equipment = equipment;
         points = equipment.where(point -> point.signal() != Signal.NONE);
         for (int point : points) {
             WrittenOutputs.Signal signal = file.getSignalsMap().get(equipment.nameOf(point));
             if (signal != null && signal.getPlace() == equipment.point(point).place()) {
-                stored.put(point, Protos.value(signal.getValue()));
+                stored.put(point, new Dated(Protos.value(signal.getValue()), signal.getReadWallUs()));
             }
         }
         last.putAll(stored);
@@ -48,8 +54,8 @@ final class Signals {
 
     boolean isLocal() {
         return points.stream().anyMatch(point -> switch (kindOf(point)) {
-            case LOCAL -> Value.of(true).equals(last.get(point));
-            case REMOTE -> Value.of(false).equals(last.get(point));
+            case LOCAL -> Value.of(true).equals(lastValue(point));
+            case REMOTE -> Value.of(false).equals(lastValue(point));
             default -> false;
         });
     }
@@ -74,22 +80,22 @@ final class Signals {
             return null;
         }
         boolean wasLocal = isLocal();
-        Value before = last.put(point, value);
+        Dated now = new Dated(value, kindOf(point) == Signal.UPTIME ? wallUs.getAsLong() : 0);
+        Dated before = last.put(point, now);
         boolean restarted = before != null
                 && switch (kindOf(point)) {
                     case UPTIME ->
-                        number(value).compareTo(number(before)) < 0
-                                && !equipment.point(point).readbackCheck().isAboutToWrap(before);
-                    case RESTARTS -> !value.equals(before);
+                        number(value).compareTo(number(before.value)) < 0 && !mayHaveRunOver(point, before, now);
+                    case RESTARTS -> !value.equals(before.value);
                     default -> false;
                 };
-        Value onDisk = stored.get(point);
+        Dated onDisk = stored.get(point);
         if (kindOf(point) != Signal.UPTIME
                 || restarted
                 || onDisk == null
-                || number(value).compareTo(number(onDisk)) < 0
-                || number(value).compareTo(number(onDisk).multiply(TWO)) > 0) {
-            stored.put(point, value);
+                || number(value).compareTo(number(onDisk.value)) < 0
+                || number(value).compareTo(number(onDisk.value).multiply(TWO)) > 0) {
+            stored.put(point, now);
         }
         return restarted ? new Restarted(lastRequest) : wasLocal && !isLocal() ? new BackFromLocal() : null;
     }
@@ -100,8 +106,19 @@ final class Signals {
         stored.clear();
     }
 
-    Map<Integer, Value> stored() {
+    Map<Integer, Dated> stored() {
         return Map.copyOf(stored);
+    }
+
+    private boolean mayHaveRunOver(int point, Dated before, Dated now) {
+        ReadbackCheck counter = equipment.point(point).readbackCheck();
+        return counter.isAboutToWrap(before.value)
+                || (before.wallUs != 0 && counter.wrapsTo(before.value, now.value, (now.wallUs - before.wallUs) / 1e6));
+    }
+
+    private @Nullable Value lastValue(int point) {
+        Dated reading = last.get(point);
+        return reading == null ? null : reading.value;
     }
 
     private Signal kindOf(int point) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.BoardCondition;
@@ -94,7 +95,7 @@ final class WiredDevice {
         this.random = random;
         store = new WatchedStore(files, loop, this::diskHangs);
         this.equipment = equipment;
-        outputs = new Outputs(equipment, store, logged, () -> turn(() -> {}));
+        outputs = new Outputs(equipment, store, logged, loop::wallUs, () -> turn(() -> {}));
         lease = new WriteLease(loop, shard);
         driver = new Driver(equipment, loop, port, outputs, lease, round -> turn(() -> surveyed(round)));
         board = new WiredBoard(equipment, loop, driver, store, this::flashWritten);
@@ -105,7 +106,10 @@ final class WiredDevice {
         voter = new Voter(
                 memory,
                 journal,
-                ops -> board.isFit() || getsPastTheOverride(ops) || getsPastWithheldOutputs(ops),
+                ops -> board.isFit()
+                        || getsPastTheOverride(ops)
+                        || getsPastWithheldOutputs(ops)
+                        || stopsWhatIsInDoubt(ops),
                 owed::has);
         sampler = new Sampler(board, memory, journal, voter, owed);
         holdTimers = new HoldTimers(board, memory, journal, sampler);
@@ -133,7 +137,7 @@ final class WiredDevice {
         if (memory.isBlank() || isBehind(member)) {
             startOver(member);
             if (member.getOverridden()) {
-                outputs.adoptIfUnknown();
+                outputs.adoptIfUnknown(true);
             }
         } else {
             holdTimers.goOn(member.getBriefHoldsLeftMsMap());
@@ -160,7 +164,7 @@ final class WiredDevice {
                     && member.getOutputsIn() == 0
                     && !member.getNeverJoined()) {
                 // A new cluster has it from a backup, which does not say who has had the equipment since.
-                outputs.adoptIfUnknown();
+                outputs.adoptIfUnknown(false);
             }
             talk.startOver();
         });
@@ -173,6 +177,11 @@ final class WiredDevice {
             }
             if (item.hasLease()) {
                 lease.granted(item.getLease());
+                outputs.lost()
+                        .noteInterlocked(outputs.points().stream()
+                                .filter(point ->
+                                        item.getLease().getInterlockedList().contains(equipment.nameOf(point)))
+                                .toList());
             } else if (!memory.isBlank()) {
                 obey(item);
             } else if (item.hasWelcome() && item.getWelcome().getNonce() == nonce) {
@@ -271,6 +280,11 @@ final class WiredDevice {
     }
 
     private void surveyed(Driver.Round round) {
+        if (asked.values().stream()
+                .anyMatch(part ->
+                        part.prepare.getEffort().getUrgency() == Effort.Lane.SAFETY && readsWhatIsBehind(part))) {
+            sensors.skipAFlood();
+        }
         sensors.surveyed(round, driver.answers());
         if (driver.answers()) {
             asked.values()
@@ -282,13 +296,18 @@ final class WiredDevice {
     /** While a write is owed or a report waits, the equipment is not yet as the bag says, so only a refusal can be given. */
     private boolean canBeJudged(Asked part) {
         List<Op> ops = MessageTranslator.ops(part.prepare.getOpsList());
-        if (sensors.isBehind()
-                && ops.stream().anyMatch(op -> !equipment.point(op.point()).isActuator())) {
+        if (readsWhatIsBehind(part)) {
             return false;
         }
         return getsPastWithheldOutputs(ops)
                 ? outputs.owesOnlyWhatIsWithheld() && !commits.isBusy()
                 : !(outputs.isBusy() || commits.isBusy()) || !board.isFit();
+    }
+
+    private boolean readsWhatIsBehind(Asked part) {
+        return part.points().stream()
+                .anyMatch(point -> !equipment.point(point).isActuator()
+                        && sensors.isBehindAt(point, driver.reading(point).orElse(null)));
     }
 
     /** Whether an interlock's wait is all that is amiss, and the part reads no output that waits. So a stop is taken. */
@@ -323,6 +342,30 @@ final class WiredDevice {
                 && ops.stream()
                         .filter(op -> op instanceof Op.Rd || op instanceof Op.None)
                         .allMatch(op -> outputs.standsAsWanted(op.point()));
+    }
+
+    /** Whether no other writer has been seen, and the part can start nothing and reads no output that is not as commanded. */
+    private boolean stopsWhatIsInDoubt(List<Op> ops) {
+        return driver.answers()
+                && driver.fitness() == BoardCondition.OVERRIDE
+                && outputs.isOnlyPresumedTakenOver()
+                && ops.stream().allMatch(op -> op.writes() ? onlyStops(op) : outputs.standsAsWanted(op.point()));
+    }
+
+    /** The end of a hold would start what was found stopped. */
+    private boolean onlyStops(Op op) {
+        ReadbackCheck readbackCheck = equipment.point(op.point()).readbackCheck();
+        Predicate<Value> isStop =
+                value -> Actuator.Command.of(readbackCheck.target(value, 0)).isStop();
+        if (op instanceof Op.Hold hold) {
+            return isStop.test(hold.value())
+                    && (driver.reading(op.point())
+                                    .map(Actuator.Command::of)
+                                    .filter(Actuator.Command::isStop)
+                                    .isEmpty()
+                            || outputs.standsAsWanted(op.point()));
+        }
+        return op instanceof Op.Put put && put.value() != null && isStop.test(put.value());
     }
 
     private void handBack() {
@@ -365,6 +408,11 @@ final class WiredDevice {
     private Answer answerOfTheEquipment(Prepare prepare, List<Op> ops) {
         if (readsWhatCannotStand(ops) || ops.stream().anyMatch(this::cannotBeCarriedOut)) {
             return Answer.NOK;
+        }
+        if (stopsWhatIsInDoubt(ops)) {
+            return prepare.getEffort().getUrgency() != Effort.Lane.SAFETY
+                    ? Answer.REFUSED
+                    : (commits.isBusy() || !outputs.lines().isEmpty()) ? Answer.RETRY : Answer.OK;
         }
         if (!getsPastTheOverride(ops)) {
             return Answer.OK;

@@ -37,6 +37,11 @@ final class FakePort implements Port {
         public boolean isAboutToWrap(Value reading) {
             return number(reading) >= 65_280;
         }
+
+        @Override
+        public boolean wrapsTo(Value before, Value reading, double seconds) {
+            return UptimeWrap.explains(number(before), number(reading), 65_536, seconds);
+        }
     }
 
     FakePort(WiredRig rig, Loop loop) {

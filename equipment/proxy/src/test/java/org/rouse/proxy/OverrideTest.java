@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.KnownOutput;
+import org.rouse.messages.proto.Vote;
 import org.rouse.messages.proto.WrittenOutputs;
 import org.rouse.tuples.DeviceTupleIds;
 
@@ -80,6 +81,55 @@ class OverrideTest {
         rig.pass(30_000);
 
         assertStopped();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aFanThatIsFoundRunningWithNoRecordTakesASafetyStopAndNothingElse(boolean restarts, boolean isHold) {
+        joinWithNoRecordAt(33);
+        if (restarts) {
+            rig.restart();
+            rig.pass(3_000);
+        }
+        assertThat(rig.vote(rig.prepare(put(SPEED, 0)))).isEqualTo(Vote.Answer.REFUSED);
+        assertThat(rig.vote(rig.prepareForSafety(put(SPEED, 90)))).isEqualTo(Vote.Answer.REFUSED);
+
+        long stop = rig.prepareForSafety(isHold ? hold(SPEED, 0, 0) : put(SPEED, 0));
+        assertThat(rig.vote(stop)).isEqualTo(Vote.Answer.OK);
+        rig.commit(stop);
+        rig.pass(3_000);
+
+        assertThat(rig.writes).containsExactly("speed 0");
+        assertThat(rig.isApplied(stop)).isTrue();
+    }
+
+    @Test
+    void aFanWithNoRecordThatSomebodyIsSeenToChangeIsTheirs() {
+        joinWithNoRecordAt(33);
+        rig.registers[SPEED] = 44;
+        rig.pass(2_000);
+
+        assertThat(rig.vote(rig.prepareForSafety(put(SPEED, 0)))).isEqualTo(Vote.Answer.REFUSED);
+    }
+
+    @Test
+    @KnownBug(name = "late-first-join-is-an-override", failsWith = "the vote on a safety hold")
+    void aFanThatIsFoundStoppedWithNoRecordTakesASafetyHoldAtZero() {
+        joinWithNoRecordAt(0);
+
+        assertThat(rig.vote(rig.prepareForSafety(hold(SPEED, 0, 0))))
+                .as("the vote on a safety hold")
+                .isEqualTo(Vote.Answer.OK);
+    }
+
+    private void joinWithNoRecordAt(int speed) {
+        rig.registers[RUN] = 1;
+        rig.registers[SPEED] = speed;
+        rig.outputs = WrittenOutputs.getDefaultInstance();
+        rig.member.clearOutputs().clearOutputsIn().setIncarnation(5);
+        rig.writes.clear();
+        rig.restartWithBlankFlash();
+        rig.pass(5_000);
     }
 
     @Test

@@ -180,7 +180,6 @@ class TakingBackTest {
     }
 
     @Test
-    @KnownBug(name = "unread-wrap-restarts-a-stopped-fan", failsWith = "the writes to a stopped fan")
     void anUptimeThatRunsOverWhileTheGatewayIsDownIsNoRestart() {
         runWith(Signal.UPTIME, Value.of(65_000));
         rig.kill();
@@ -203,6 +202,20 @@ class TakingBackTest {
         assertThat(rig.registers[SPEED])
                 .as("the speed that was set at the panel")
                 .isEqualTo(20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"64, 0", "2, 80", "400, 80"})
+    void anUptimeThatFallsInASilenceIsARestartUnlessTheTimeExplainsIt(int uptimeThen, int speed) {
+        runWith(Signal.UPTIME, Value.of(65_000));
+        rig.answers = false;
+        rig.pass(600_000);
+        rig.registers[SPEED] = 0;
+        rig.probe = Value.of(uptimeThen);
+        rig.answers = true;
+        rig.pass(5_000);
+
+        assertThat(rig.registers[SPEED]).isEqualTo(speed);
     }
 
     private void stopWhileTheGatewayIsDown(int uptimeThen) {

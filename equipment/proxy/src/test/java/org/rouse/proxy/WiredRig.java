@@ -17,6 +17,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Commit;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Lease;
 import org.rouse.messages.proto.LeaseRequest;
@@ -195,9 +196,16 @@ final class WiredRig {
     }
 
     long prepare(DeviceOp... ops) {
+        return prepare(Prepare.newBuilder(), ops);
+    }
+
+    long prepareForSafety(DeviceOp... ops) {
+        return prepare(Prepare.newBuilder().setEffort(Effort.newBuilder().setUrgency(Effort.Lane.SAFETY)), ops);
+    }
+
+    private long prepare(Prepare.Builder prepare, DeviceOp... ops) {
         long number = nextNumber++;
-        tell(ShardItem.newBuilder()
-                .setPrepare(Prepare.newBuilder().setNumber(number).addAllOps(List.of(ops))));
+        tell(ShardItem.newBuilder().setPrepare(prepare.setNumber(number).addAllOps(List.of(ops))));
         pass(100);
         return number;
     }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
@@ -230,6 +231,23 @@ class InterlockEditsTest {
 
         assertThat(shop.outputs()).contains("b1/fan (\"speed\", 80)");
         assertThat(shop.outputs()).as("the outputs while the fan runs").doesNotContain("b1/lamp (\"on\", 0)");
+    }
+
+    @Test
+    @KnownBug(name = "crossed-interlocks-refuse-safety", failsWith = "the alarms of devices that nothing has moved")
+    void devicesWithCrossedInterlocksThatWereUnheardInAPauseJoinOnTheirReturn() throws IOException {
+        Workshop shop = withCrossedInterlocks();
+        List<String> devices = List.of("b1/fan", "b1/lamp");
+        devices.forEach(device -> shop.campus.fault(FaultLine.Target.DEVICE, device, Action.JAM, true));
+        shop.await(shop.repairs().pause(List.of("b1"), "ann", "a drill"));
+        shop.resume();
+        devices.forEach(device -> shop.campus.fault(FaultLine.Target.DEVICE, device, Action.JAM, false));
+        shop.pass(90);
+
+        assertThat(shop.alarms("b1"))
+                .as("the alarms of devices that nothing has moved")
+                .doesNotContain("waiting");
+        shop.commit(LIGHT + "; then; " + RUN);
     }
 
     @Test

@@ -17,9 +17,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.hardware.MemoryFlash;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.TrendQuery;
 import org.rouse.messages.proto.TrendRow;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.mqttdevices.MqttAdapter;
 import org.rouse.proxy.EquipmentHost;
 import org.rouse.record.FaultLine.Target;
@@ -168,6 +170,33 @@ class LateReportsTest {
         site.pass(30);
 
         assertThat(alarms()).contains("limit");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSafetyRuleCommitsOnADeviceThatFloods(boolean readsARestlessPoint) {
+        Map<String, String> files = new HashMap<>(FILES.files());
+        files.merge(
+                "points.csv",
+                forEachRestlessField("b1/fridge,p#,sensor,number,p#\n") + "b1/fridge,leak,sensor,number,leak\n",
+                String::concat);
+        files.put(
+                "rules/leak.rules",
+                "bag b1/leaks\nrule leak; priority safety; when; rd b1/fridge (\"leak\", > 0); do; put b1/leaks (1); end");
+        site.await(site.campus.apply(SiteFiles.of(files)));
+        for (int tenths = 0; tenths < 400; tenths++) {
+            report(4, 0);
+            int leak = tenths < 200 ? 0 : readsARestlessPoint ? tenths : 1;
+            String restless = forEachRestlessField("\"p#\":" + tenths + ",") + "\"leak\":" + leak + ",";
+            broker.publish("fridge", queued.remove(0).replace("{", "{" + restless), false);
+            site.clock.advance(100_000);
+        }
+
+        assertThat(site.submit("b1", Urgency.NORMAL, "none b1/leaks (1)")
+                        .getDecision()
+                        .getOutcome())
+                .as("a claim that the rule has not fired")
+                .isEqualTo(Outcome.ABORTED);
     }
 
     private static String forEachRestlessField(String text) {

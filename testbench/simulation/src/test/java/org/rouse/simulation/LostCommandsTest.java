@@ -12,7 +12,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.hardware.MemoryFlash;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
@@ -100,12 +99,15 @@ class LostCommandsTest {
                 .isEqualTo(PartState.State.APPLIED);
     }
 
-    @Test
-    @KnownBug(name = "hold-end-starts-a-pump-against-its-valve", failsWith = "the pump while its valve is away")
-    void aPumpThatWasHeldOffThroughThePowerCutWaitsForItsValve() {
-        afterAPowerCut(Twist.NONE, 20, "hold b1/pump (\"percent\", 0) for 10s");
-
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "WRITE_ONLY", "FAILOVER", "GATEWAY_RESTART"})
+    void aPumpThatWasHeldOffThroughThePowerCutWaitsForItsValve(Twist twist) {
+        OperatedCampus site = afterAPowerCut(twist, 20, "hold b1/pump (\"percent\", 0) for 10s");
         assertThat(pump.holding(1)).as("the pump while its valve is away").isZero();
+
+        valve.answers = true;
+        site.pass(10);
+        assertThat(pump.holding(1)).isEqualTo(80);
     }
 
     @ParameterizedTest

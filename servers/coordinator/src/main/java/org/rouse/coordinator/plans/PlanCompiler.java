@@ -169,6 +169,7 @@ public final class PlanCompiler {
             }
             plan(device.building()).addDevices(spec);
         }
+        driven.checkNoHeirIsInDoubt();
     }
 
     /** A unit that was shut out may have been stolen, so an id that is merely left out does not let it back in. */

@@ -26,6 +26,7 @@ import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.battery.BatteryAdmission;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.ActuatorPositions;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Pattern;
@@ -247,7 +248,7 @@ final class Binder {
                             Reason.NOK, effect.bag(), "the device is installed with other points than the site's");
                 }
                 // It would refuse a read too, and waking it for that would count against its ration.
-                String fault = fault(device, effect);
+                String fault = fault(device, effect, branch.urgency);
                 if (fault != null && reach.seek(branch, List.of(device)) == null) {
                     return branch.failed(Reason.NOK, effect.bag(), fault);
                 }
@@ -332,7 +333,7 @@ final class Binder {
                 : refusal(branch, device, claim.entry().tuple());
     }
 
-    private @Nullable String fault(DeviceSpec device, Effect effect) {
+    private @Nullable String fault(DeviceSpec device, Effect effect, Urgency urgency) {
         DeviceState state = context.state().device(device.getName());
         // Only its gateway knows which slots of a BACnet controller are filled, and so whether the command outranks
         // them.
@@ -341,7 +342,12 @@ final class Binder {
         boolean mayOnlyWait = WiredSpecs.isWired(device)
                 && state.condition() == Fitness.FAULT
                 && context.plan().interlocks().names(device.getName());
-        if (state.unfit() && !mayOutrank && !mayOnlyWait) {
+        // Or whether an override is only presumed, which must keep out no safety stop.
+        boolean mayBePresumed = urgency == Urgency.SAFETY
+                && WiredSpecs.isWired(device)
+                && state.condition() == Fitness.OVERRIDE
+                && ActuatorPositions.areCurrent(context.state(), device);
+        if (state.unfit() && !mayOutrank && !mayOnlyWait && !mayBePresumed) {
             return "the device is faulty or in manual override";
         }
         boolean blind = effect instanceof Effect.Absent

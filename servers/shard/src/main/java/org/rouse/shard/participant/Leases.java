@@ -201,6 +201,10 @@ public final class Leases implements Cells.Listener {
                 .setAskedUs(request.askedUs)
                 .setLastsMs(LASTS_MS)
                 .addAllWithheld(withheldPoints);
+        device.getPointsList().stream()
+                .map(PointSpec::getName)
+                .filter(point -> context.plan().interlocks().names(device.getName(), point))
+                .forEach(lease::addInterlocked);
         context.log()
                 .afterBarrier(() -> cells.send(device, ShardItem.newBuilder().setLease(lease)));
     }

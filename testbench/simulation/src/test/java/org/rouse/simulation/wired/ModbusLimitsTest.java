@@ -54,9 +54,21 @@ class ModbusLimitsTest {
     }
 
     @Test
-    @KnownBug(name = "rename-with-a-new-address-writes-initial", failsWith = "the speed of a renamed fan")
     void aFanThatIsRenamedAsItsAddressChangesRunsOn() {
-        assertThatItRunsOnThrough(text -> text.replace("b/fan", "b/supply").replace(",,,fan", ",,,fan:503"));
+        FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT16, 1);
+        fan.editSite(text -> text.replace("tolerance", "initial").replace("high-first,", "high-first,0"));
+        fan.apply(80);
+
+        assertThatThrownBy(() ->
+                        fan.editSite(text -> text.replace("b/fan", "b/supply").replace(",,,fan", ",,,fan:503")))
+                .hasMessageContaining("in separate edits");
+        fan.editSite(text -> text.replace("b/fan", "b/supply").replace(",,,fan:503", ",,,fan"));
+        fan.editSite(text -> text.replace(",,,fan", ",,,fan:503"));
+
+        assertThat(fan.equipment.value("speed"))
+                .as("the speed of a renamed fan")
+                .isEqualTo(80);
+        assertThat(fan.alarms()).isEmpty();
     }
 
     @Test
