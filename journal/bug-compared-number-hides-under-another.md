@@ -1,6 +1,6 @@
 # A zone's number that is compared by size hides under another's alarm
 
-**Open.**
+**Mended in part.**
 
 **Found by.** An independent test, on real processes. It is what [the fix for numbered rooms](bug-numbered-room-hides-under-another.md) leaves.
 
@@ -8,4 +8,8 @@
 
 **Cause.** The rule has the same form as one on a temperature, whose next reading must notify no one. A fix needs a way for the site to say which it is, or must notify at each reading. `?zone != 0` avoids it.
 
-**Test.** The case `compared-number-hides-under-another`, as an expected failure.
+**Fix.** `> 0`, `>= 1` and a range from 1 set no threshold. In a store bag's pattern they now make a name. On a device they are a mistake until the site says which it means, by `!= 0` or by a `unit`. A stored site only warns, and keeps the bug until it is edited. Taking them for names on a device too was passed over: a freezer's `?temp > 0` would open an alarm at each degree.
+
+**Still open.** A name under any other comparison, such as `?zone < 100`, or under an `if` on a store bag's number, passes for a measurement. Demanding a unit for every compared number would refuse most rules of 0.4.0 that show a reading.
+
+**Tests.** `SiteLoaderTest.aNumberInAnAlarmThatMayNameOrMeasureIsAMistakeUntilItHasAUnit`, `AlarmCauseTest.aBedThatIsKnownByANumberHasAnAlarmOfItsOwn`, and the case of this name. Its variant `threshold` is an expected failure.

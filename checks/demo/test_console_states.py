@@ -104,6 +104,16 @@ class ConsoleStatesTest(ScriptedCase):
         self.server.answers["devices"] = page([fan])
         self.show("devices", r'\("speed", 0\) but commanded \("speed", 80\) \("run", true\)')
 
+    def test_a_safety_hold_has_a_release_only_where_the_token_may_use_safety(self):
+        self.server.answers["me"] = OPERATOR | {"safety": True, "safety_zones": ["b2"]}
+        self.server.answers["holds"] = page([HOLD, HOLD | {"device": "B2/fan"}])
+        self.show("holds", "B2/fan")
+        self.assertEqual(["Release" in row for row in self.browser.texts("#page tr") if "/fan" in row], [False, True])
+
+    def test_a_building_beyond_a_cut_line_is_not_called_leaderless(self):
+        self.server.answers["status"]["buildings"] = [{"name": "b1", "leader": None, "out_of_reach": True, "alarms": []}]
+        self.show("points", r"b1\s+out-of-reach")
+
     def test_a_string_cannot_reorder_the_numbers_after_it(self):
         self.server.answers["devices"] = page([{
             "name": "b1/sign", "cell": "b1/gw", "health": "ok", "locks": 0, "pending": 0, "sampled_us": 1, "holds": [], "outputs": [],

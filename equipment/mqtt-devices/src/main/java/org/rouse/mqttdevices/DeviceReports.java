@@ -21,7 +21,7 @@ import org.rouse.tuples.Value;
  *   <li>A bridge that keeps a device's state puts an echoed value into all its later messages. So such a value may be an echo
  *       until a report has another, or shows that the bridge keeps no state by lacking the field. A counter that falls is no echo.
  *   <li>From a bridge that says that it repeats a cache, a field counts only if it differs from that of the message before.
- *   <li>After a gap, a message that is no report but may be newer than the last ends each sensor's reading that it contradicts.
+ *   <li>A message that is no report but may be newer than the last ends each sensor's reading that it contradicts.
  * </ol>
  */
 final class DeviceReports {
@@ -116,8 +116,13 @@ final class DeviceReports {
         } else if (before != null && !stamp.equals(before) && (!stamp.isTime() || stamp.isPresent(wallUs))) {
             // The device has joined again, or the clock has been put right.
             kind = Kind.FIRST;
+            endReadingsOtherThan(values);
         } else {
             kind = noteEchoes(values);
+            // Unless it is an echo, it may be a second transmission in one tick of the stamp.
+            if (stamp.equals(newest) && !movesAnActuator(values)) {
+                endReadingsOtherThan(values);
+            }
         }
         if (kind == Kind.FIRST && before == null) {
             endWhatIsContradicted(stamp, values);
@@ -195,11 +200,21 @@ final class DeviceReports {
                 ? spec.getStamp().isEmpty()
                 : stamp.isTime() ? stamp.number() > newest.number() : !stamp.equals(newest);
         if (mayBeNewer) {
-            reported.entrySet()
-                    .removeIf(each -> !fields.get(each.getKey()).isActuator()
-                            && values.containsKey(each.getKey())
-                            && !each.getValue().value.equals(values.get(each.getKey())));
+            endReadingsOtherThan(values);
         }
+    }
+
+    private boolean movesAnActuator(Map<Integer, Value> values) {
+        return values.entrySet().stream()
+                .anyMatch(each -> fields.get(each.getKey()).isActuator()
+                        && !each.getValue().equals(published.get(each.getKey())));
+    }
+
+    private void endReadingsOtherThan(Map<Integer, Value> values) {
+        reported.entrySet()
+                .removeIf(each -> !fields.get(each.getKey()).isActuator()
+                        && values.containsKey(each.getKey())
+                        && !each.getValue().value.equals(values.get(each.getKey())));
     }
 
     private Kind believe(Map<Integer, Value> values) {

@@ -127,11 +127,19 @@ class MqttPortTest {
     @Test
     void aCounterThatStartsAgainCountsFromItsSecondMessage() {
         publish("{'n':80}", "{'n':81,'t':1}", "{'n':0,'t':2}");
-        assertThat(read()).contains("1=1");
+        assertThat(read()).contains("1=\"NaN\"");
 
         publish("{'n':1,'t':3}");
 
         assertThat(read()).contains("1=3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 81})
+    void aMessageThatMayBeNewEndsOnlyTheReadingsThatItContradicts(int stamp) {
+        publish("{'n':80}", "{'n':81,'t':1,'state':'OFF'}", "{'n':" + stamp + ",'t':1,'state':'ON'}");
+
+        assertThat(read()).contains("1=1").doesNotContain("2=false", "2=true");
     }
 
     @Test

@@ -161,6 +161,7 @@ final class Views {
         json.writeStringField("name", token.name());
         json.writeStringField("role", Protos.word(token.role()));
         json.writeBooleanField("safety", token.safety());
+        JsonWriter.strings(json, "safety_zones", token.safetyScope().zones());
         JsonWriter.strings(json, "roles", token.roleTexts());
         json.writeStringField("expires", Objects.toString(token.expires(), null));
         json.writeBooleanField("person", token.person());

@@ -3,6 +3,8 @@ package org.rouse.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,6 +14,8 @@ import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Disable;
+import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Shelve;
 
@@ -148,7 +152,14 @@ class AlarmCauseTest {
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
-            value = {"?bed | %d", "?bed > 0 | %d", "\"bed\", ?bed | \"bed\", %d", "?bed, _ | %d, true"})
+            value = {
+                "?bed | %d",
+                "?bed > 0 | %d",
+                "\"bed\", ?bed | \"bed\", %d",
+                "?bed, _ | %d, true",
+                "\"bed\", ?bed in 1..20 | \"bed\", %d",
+                "\"bed\", ?bed > 0 | \"bed\", %d"
+            })
     void aBedThatIsKnownByANumberHasAnAlarmOfItsOwn(String pattern, String call) {
         install("rule hot; when; rd a/store (" + pattern + "); do; alarm \"bed\", ?bed; end");
         submit("put a/store (" + call.formatted(1) + ")");
@@ -316,6 +327,87 @@ class AlarmCauseTest {
         });
     }
 
+    @Test
+    void aCellsAlarmReachesTheRoutesOfItsSafetyRulesAndEscalatesAsItsDevicesWould() {
+        BuildingPlan.Builder plan = BuildingPlan.newBuilder();
+        plan.addSafetyRulesBuilder().setName("fire").addDevices("a/co2");
+        plan.addAlarmPoliciesBuilder()
+                .setAlarm("fire")
+                .setPlace("*")
+                .setRoute("desk")
+                .setEscalateAfterMs(9_000)
+                .setEscalateTo("warden");
+        plan.addAlarmPoliciesBuilder()
+                .setAlarm("silent")
+                .setPlace("*")
+                .setEscalateAfterMs(5_000)
+                .setEscalateTo("on-call");
+        campus.installWith(plan);
+        campus.cutOff.add("a/gw");
+        campus.pass(30_000);
+
+        assertThat(campus.status("a").getAlarmsList()).singleElement().satisfies(alarm -> {
+            assertThat(alarm.getEscalatedTo()).isEqualTo("on-call");
+            assertThat(alarm.getAlsoRoutesList()).containsExactly("desk", "warden");
+        });
+    }
+
+    @Test
+    void anAlarmThatHasEscalatedFollowsAnEditOfItsSecondRoute() {
+        submit("put a/store (1); alarm \"help\"");
+        for (String route : List.of("on-call", "duty")) {
+            BuildingPlan.Builder plan = BuildingPlan.newBuilder();
+            plan.addAlarmPoliciesBuilder()
+                    .setAlarm("*")
+                    .setPlace("*")
+                    .setEscalateAfterMs(1_000)
+                    .setEscalateTo(route);
+            campus.installWith(plan);
+            campus.pass(3_000);
+
+            assertThat(campus.status("a").getAlarmsList())
+                    .extracting(Alarm::getEscalatedTo)
+                    .containsExactly(route);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"safety, fire", "normal, more alarms"})
+    void aFloodOfAlarmsKeepsNoRulesRouteFromBeingCalled(String priority, String text) {
+        BuildingPlan.Builder plan = BuildingPlan.newBuilder()
+                .addRules("rule hot; priority " + priority + "; when; rd a/store (9); do; alarm \"fire\"; end");
+        plan.addAlarmPoliciesBuilder().setAlarm("hot").setPlace("*").setRoute("desk");
+        campus.installWith(plan);
+        for (int batch = 0; batch < 20; batch++) {
+            submit("put a/store (1)"
+                    + IntStream.range(0, 100)
+                            .mapToObj(badge -> "; alarm \"badge\", " + badge)
+                            .collect(Collectors.joining()));
+        }
+
+        submit("put a/store (9)");
+
+        assertThat(campus.status("a").getAlarmsList().stream()
+                        .filter(alarm -> alarm.getRoute().equals("desk")
+                                || alarm.getAlsoRoutesList().contains("desk")))
+                .singleElement()
+                .matches(alarm -> alarm.getText().startsWith(text));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OVERRIDDEN, override", "LOW_BATTERY, low-battery"})
+    void aBrokenProbeHidesNothingThatItsDeviceSaysOfItself(Sample.Kind said, String kind) {
+        sample(1);
+        tell(2, Sample.Kind.NO_READING);
+        campus.pass(2_000);
+        tell(3, said);
+        campus.pass(2_000);
+
+        assertThat(campus.status("a").getAlarmsList())
+                .extracting(Alarm::getKind)
+                .containsExactly("fault", kind);
+    }
+
     private void install(String rule) {
         campus.install(rule);
         campus.pass(2_000);
@@ -329,6 +421,14 @@ class AlarmCauseTest {
     private void sample(long reading) {
         campus.gateway("a").sample("a/co2", reading);
         campus.pass(2_000);
+    }
+
+    private void tell(long number, Sample.Kind kind) {
+        campus.gateway("a")
+                .send(
+                        "a/co2",
+                        GatewayItem.newBuilder()
+                                .setSample(Sample.newBuilder().setNumber(number).setKind(kind)));
     }
 
     private void acknowledge(long id) {

@@ -1,5 +1,6 @@
 package org.rouse.rules;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.tuples.Condition;
+import org.rouse.tuples.Relation;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -29,6 +32,13 @@ public final class AlarmText {
             words.add(value instanceof Value.Decimal && measures.test(place) ? MEASUREMENT : of(Tuple.of(value)));
         }
         return words.toString();
+    }
+
+    /** Whether a comparison sets no threshold, and may only ask for any zone or bed, as {@code > 0} and {@code in 1..20} do. */
+    public static boolean mayAskForAName(Condition condition) {
+        return condition.equals(new Condition.Compare(Relation.GREATER, Value.of(0)))
+                || condition.equals(new Condition.Compare(Relation.AT_LEAST, Value.of(1)))
+                || (condition instanceof Condition.Within range && range.low().compareTo(BigDecimal.ONE) == 0);
     }
 
     public static boolean hasWording(String text, String wording) {

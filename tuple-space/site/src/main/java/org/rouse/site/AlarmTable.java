@@ -39,11 +39,19 @@ final class AlarmTable {
     private final List<AlarmPolicy> ofLimits = new ArrayList<>();
     private final Map<Long, AlarmPolicy> othersByLine = new LinkedHashMap<>();
     private final Inventory inventory;
+    private final SiteWeight weight;
     private final Set<String> ruleNames = new HashSet<>();
     private final Set<String> limitNames = new HashSet<>();
     private final Map<String, Long> firstLineByRoute = new LinkedHashMap<>();
 
-    AlarmTable(SiteFiles files, Inventory inventory, List<Rule> rules, SiteFindings findings, SiteFindings warnings) {
+    AlarmTable(
+            SiteFiles files,
+            Inventory inventory,
+            List<Rule> rules,
+            SiteWeight weight,
+            SiteFindings findings,
+            SiteFindings warnings) {
+        this.weight = weight;
         this.inventory = inventory;
         String text = files.files().get(FILE);
         if (text == null) {
@@ -132,6 +140,11 @@ final class AlarmTable {
                 if (point.name().equals(pointName)) {
                     found = true;
                     AlarmLimit limit = limit(row, name + ":" + deviceName, deviceName, point);
+                    weight.addLimit(limit);
+                    String excess = weight.excess();
+                    if (excess != null) {
+                        throw new BadCell(excess);
+                    }
                     if (!device.outOfService() && limits.putIfAbsent(limit.name(), limit) != null) {
                         throw row.bad("alarm", "is on " + deviceName + " already; give this row another name");
                     }

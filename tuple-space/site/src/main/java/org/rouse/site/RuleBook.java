@@ -251,6 +251,8 @@ final class RuleBook {
             }
             check.votes(rules.get(rules.size() - 1), template.withoutVotes());
             checkSites(rules.get(rules.size() - 1), file, template.line());
+            UnclearNumbers.in(rules.get(rules.size() - 1), inventory)
+                    .forEach(advice -> mistakes.stricter().add(file, template.line(), advice));
             dead.rule(rules.get(rules.size() - 1), file, template.line());
             leftStanding.rule(rules.get(rules.size() - 1), file, template.line());
         }

@@ -73,10 +73,7 @@ public final class SiteLoader {
             boolean readsLabelsAsNow,
             SiteFindings mistakes,
             SiteFindings warnings) {
-        String excess = weight.excess();
-        if (excess != null) {
-            throw new SiteMistakes(List.of(new Mistake(SiteFiles.DEVICES, 0, excess)));
-        }
+        requireRoom(weight, SiteFiles.DEVICES);
         SiteFiles files = given.tidied(mistakes);
         CompletableFuture<SortedMap<String, RuleFile>> rules =
                 CompletableFuture.supplyAsync(() -> parseRules(files), helper);
@@ -99,11 +96,11 @@ public final class SiteLoader {
                 mistakes,
                 warnings);
         buildings.checkAgainst(inventory.devices(), book.bags());
-        AlarmTable alarms = new AlarmTable(files, inventory, book.rules(), mistakes, warnings);
+        AlarmTable alarms = new AlarmTable(files, inventory, book.rules(), weight, mistakes, warnings);
         if (!mistakes.isEmpty()) {
             throw new SiteMistakes(mistakes.inOrder());
         }
-        return new Site(
+        Site site = new Site(
                 inventory.gateways(),
                 inventory.devices(),
                 book.bags(),
@@ -117,6 +114,16 @@ public final class SiteLoader {
                 alarms.policies(),
                 buildings.residences(),
                 warnings.inOrder());
+        weight.addPolicies(site.alarmPolicies(), site.buildings().size());
+        requireRoom(weight, SiteFiles.ALARMS);
+        return site;
+    }
+
+    private static void requireRoom(SiteWeight weight, String file) {
+        String excess = weight.excess();
+        if (excess != null) {
+            throw new SiteMistakes(List.of(new Mistake(file, 0, excess)));
+        }
     }
 
     private static SortedMap<String, RuleFile> parseRules(SiteFiles files) {

@@ -1,6 +1,9 @@
 package org.rouse.site;
 
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Names;
 
 /**
  * Adds up what a site expands to, and what it would take of a coordinator's heap to read, compile, log and install it. A short
@@ -17,6 +20,11 @@ final class SiteWeight {
     private static final int FOR_A_CHAR_OF_RULES = 100;
     private static final int FOR_AN_EXPANDED_BYTE = 16;
     private static final int FOR_AN_ITEM = 400;
+    private static final int FOR_A_DEVICE_OR_CELL = 7_000;
+    private static final int FOR_A_POINT = 500;
+    private static final int FOR_A_LIMIT = 1_600;
+    private static final int FOR_A_CHAR_OF_A_LIMIT = 4;
+    private static final int FOR_A_POLICY = 400;
 
     private final long heapBytes;
     private final long mostBytes;
@@ -30,9 +38,38 @@ final class SiteWeight {
         this.heapBytes = heapBytes;
         discount = stored ? 2 : 1;
         mostBytes = stored ? Long.MAX_VALUE : MOST_BYTES;
-        files.files()
-                .forEach((name, text) -> forFiles +=
-                        (long) text.length() * (SiteFiles.isRules(name) ? FOR_A_CHAR_OF_RULES : FOR_A_CHAR_OF_A_TABLE));
+        long forTables = 0;
+        for (Map.Entry<String, String> file : files.files().entrySet()) {
+            if (SiteFiles.isRules(file.getKey())) {
+                forFiles += (long) file.getValue().length() * FOR_A_CHAR_OF_RULES;
+            } else {
+                forTables += (long) file.getValue().length() * FOR_A_CHAR_OF_A_TABLE;
+            }
+        }
+        // A device with a short name has as much state as any.
+        long forRows = (rows(files, SiteFiles.DEVICES) + rows(files, SiteFiles.GATEWAYS)) * FOR_A_DEVICE_OR_CELL
+                + rows(files, SiteFiles.POINTS) * FOR_A_POINT;
+        forFiles += Math.max(forTables, forRows);
+    }
+
+    private static long rows(SiteFiles files, String table) {
+        return files.files()
+                .getOrDefault(table, "")
+                .lines()
+                .filter(line -> line.chars().anyMatch(Character::isLetterOrDigit))
+                .count();
+    }
+
+    void addLimit(AlarmLimit limit) {
+        forFiles += FOR_A_LIMIT
+                + (long) FOR_A_CHAR_OF_A_LIMIT
+                        * (limit.name().length() + limit.text().length());
+    }
+
+    /** A policy whose place begins with a glob may be in every building's plan. */
+    void addPolicies(List<AlarmPolicy> policies, long buildings) {
+        policies.forEach(policy ->
+                forFiles += FOR_A_POLICY * (Names.building(policy.place()).contains("*") ? buildings : 1));
     }
 
     /** Counts bags, rules, lines or tuples, and the bytes of their text. */

@@ -13,6 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -266,6 +269,52 @@ class SiteLoaderTest {
         assertThat(SiteLoader.loadWithin(SiteFiles.of(files), 256 << 20).bags()).hasSize(1_000);
         assertThatThrownBy(() -> SiteLoader.loadWithin(SiteFiles.of(files), 64 << 20))
                 .hasMessageContaining("heap of 64 MiB");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"devices", "limits", "routes"})
+    void aCoordinatorWeighsWhatShortRowsStandFor(String many) {
+        addSensors(many.equals("devices") ? 12_000 : 1_000);
+        files.put(RULES, numbered("bag c#/notes\n", 100));
+        String point = SiteLoader.load(SiteFiles.of(files)).devices().stream()
+                .filter(device -> device.name().equals("b1/d0"))
+                .findAny()
+                .orElseThrow()
+                .points()
+                .get(0)
+                .name();
+        files.put(
+                "alarms.csv",
+                "alarm,for,point,above,route\n"
+                        + numbered("a#,b1/d*," + point + ",5,\n", many.equals("limits") ? 60 : 0)
+                        + numbered("*,,,,r#\n", many.equals("routes") ? 5_000 : 0));
+
+        assertThatThrownBy(() -> SiteLoader.loadWithin(SiteFiles.of(files), 64 << 20))
+                .hasMessageContaining("heap of 64 MiB");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"?n > 0)", "?n >= 1)", "?n in 1..20)", "?n); if ?n > 0"})
+    void aNumberInAnAlarmThatMayNameOrMeasureIsAMistakeUntilItHasAUnit(String test) {
+        Function<String, SiteFiles> withUnit = unit -> SiteFiles.of(Map.of(
+                "gateways.csv",
+                "gateway\ngw\n",
+                "devices.csv",
+                "device,gateway,wake_period_s,on_demand\nh/panel,gw,1,yes\n",
+                "points.csv",
+                "device,point,role,type,unit\nh/panel,n,sensor,number," + unit + "\n",
+                RULES,
+                "rule leak; when; rd h/panel (\"n\", " + test + "; do; alarm \"leak\", ?n; end"));
+
+        assertThatThrownBy(() -> SiteLoader.load(withUnit.apply(""))).hasMessageContaining("?n != 0");
+        assertThat(SiteLoader.loadStored(withUnit.apply("")).rules()).hasSize(1);
+        assertThat(SiteLoader.load(withUnit.apply("l/s")).rules()).hasSize(1);
+    }
+
+    private static String numbered(String row, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> row.replace("#", Integer.toString(index)))
+                .collect(Collectors.joining());
     }
 
     private void addSensors(int count) {

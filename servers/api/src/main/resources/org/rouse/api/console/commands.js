@@ -3,7 +3,7 @@
 import {ask, REASON} from './dialog.js';
 import {literal, plain, tuple} from './format.js';
 import {transact} from './outcomes.js';
-import {mayOperate, me, myOwner} from './person.js';
+import {mayOperate, mayUseSafety, myOwner} from './person.js';
 import {button} from './presses.js';
 
 const LENGTHS = [['1m', '1 minute'], ['15m', '15 minutes'], ['1h', '1 hour'], ['2h', '2 hours'], ['4h', '4 hours'], ['8h', '8 hours'],
@@ -52,7 +52,7 @@ export function overrideButton(point) {
 export function releaseButton({device, point, value, owner, priority, stamp}) {
   const name = `${device}.${point}`;
   const whose = () => owner === myOwner() ? 'your own hold' : `the hold of ${owner ?? 'no owner'}`;
-  return mayOperate(device) && (priority !== 'safety' || me.safety) && button('Release', `${name} (${owner}, ${priority})`, () => ask({
+  return mayOperate(device) && (priority !== 'safety' || mayUseSafety(device)) && button('Release', `${name} (${owner}, ${priority})`, () => ask({
     title: `Release ${name}`,
     about: `This ends ${whose()} at ${literal(value)}, of the priority ${priority}. The output falls to the next hold, or to its last command.`,
     fields: [REASON],

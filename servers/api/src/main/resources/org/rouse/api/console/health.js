@@ -83,7 +83,7 @@ export const health = {
       tag('div', {class: 'pair'},
         card('Buildings', table([
           ['Building', building => building.name],
-          ['Leader', building => building.leader ?? [badge('leaderless'), tag('a', {href: '#alarms'}, 'why')], 'name'],
+          ['Leader', building => building.leader ?? [badge(building.out_of_reach ? 'out-of-reach' : 'leaderless', 'bad'), tag('a', {href: '#alarms'}, 'why')], 'name'],
           ['Cells served', ifLed(building => shortOf(building.cells_served, building.cells)), 'number'],
           ['Devices ok', ifLed(building => shortOf(building.health.ok, building.devices)), 'number'],
           ['The others', ifLed(unwell), 'others'],

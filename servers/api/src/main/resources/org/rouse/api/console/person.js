@@ -17,6 +17,9 @@ export const noCells = () => maySee('') ? 'The site has no cells.' : 'No cell is
 
 export const mayOperate = name => rolesAt(name).some(role => role !== 'viewer');
 
+/** A coordinator of release 0.4.0 names no zones. */
+export const mayUseSafety = name => me.safety && (me.safety_zones ?? ['']).some(zone => !zone || isWithin(name.toUpperCase(), zone.toUpperCase()));
+
 /** Plain tokens share the owner "client", under which one operator's override would replace another's. */
 export const myOwner = () => me.owner === 'client' ? `client:${me.name.replaceAll('@', ':')}` : me.owner;
 

@@ -49,8 +49,8 @@ const holder = ({holds: [hold, ...below]}, nowUs) => hold && [hold.owner ?? 'no 
   hold.priority, hold.until_us > nowUs && `, ${between(nowUs, hold.until_us)} left`, below.length > 0 && `, over ${below.length} more`)];
 
 /** The top of the tree comes from the status, which the console has anyway, so only the open building is asked. */
-const buildings = status => status.buildings.map(({name, leader, devices, health}) =>
-  leader === null ? {name, isLeaderless: true} : {name, not_ok: devices - health.ok});
+const buildings = status => status.buildings.map(({name, leader, devices, health, out_of_reach: isFar}) =>
+  leader === null ? {name, trouble: isFar ? 'out-of-reach' : 'leaderless'} : {name, not_ok: devices - health.ok});
 
 async function branches(zone, memory) {
   if (!(performance.now() < memory.branchesUntilMs)) {
@@ -65,7 +65,7 @@ function tree({rows, more, total}, opened, zone) {
   return rows.length > 0 && tag('ul', {}, rows.map(row => tag('li', {class: isWithin(zone, row.name) ? 'open' : ''},
     tag('a', {href: `#points/${encodeURIComponent(row.name)}`, 'aria-current': row.name === zone, class: row.is_device ? 'leaf' : ''},
       tag('span', {}, lastPart(row.name)),
-      row.isLeaderless && badge('leaderless'),
+      row.trouble && badge(row.trouble, 'bad'),
       row.not_ok > 0 && tag('span', {class: 'badge bad'}, `${count(row.not_ok)} not ok`),
       row.held > 0 && tag('span', {class: 'badge warn'}, `${count(row.held)} held`)),
     opened.has(row.name) && tree(opened.get(row.name), opened, zone))),

@@ -18,7 +18,6 @@ import org.rouse.shard.proto.AlarmsChanged;
 import org.rouse.shard.proto.Excursion;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.state.AlarmKey;
-import org.rouse.shard.state.AlarmPolicies;
 import org.rouse.shard.state.Excursions;
 import org.rouse.shard.state.ShardState;
 
@@ -35,6 +34,7 @@ final class AlarmTimers {
 
     private final LeaderContext context;
     private final Watermarks watermarks;
+    private final WideRoutes wideRoutes;
     private final Runnable onDue;
     /** It is the loop's own, since one of the agenda's would keep the building from resting. */
     private Loop.Timer timer = () -> {};
@@ -54,7 +54,8 @@ final class AlarmTimers {
     private record Asked(long takenUs, long sinceUs) {}
 
     /** {@code onDue} must call {@link #run}. */
-    AlarmTimers(LeaderContext context, Watermarks watermarks, Runnable onDue) {
+    AlarmTimers(LeaderContext context, Watermarks watermarks, WideRoutes wideRoutes, Runnable onDue) {
+        this.wideRoutes = wideRoutes;
         this.context = context;
         this.watermarks = watermarks;
         this.onDue = onDue;
@@ -68,7 +69,7 @@ final class AlarmTimers {
         if (changes != seenChanges || plan.getVersion() != seenVersion || nowUs >= nextEscalationUs) {
             seenChanges = changes;
             seenVersion = plan.getVersion();
-            nextEscalationUs = plan.getAlarmPoliciesCount() == 0 ? Long.MAX_VALUE : escalate(plan, nowUs);
+            nextEscalationUs = plan.getAlarmPoliciesCount() == 0 ? Long.MAX_VALUE : escalate(nowUs);
         }
         nextUs = Math.min(nextUs, nextEscalationUs);
         if (nextUs != armedUs) {
@@ -158,7 +159,7 @@ final class AlarmTimers {
     }
 
     /** A new leader has only the date to tell how long an alarm has waited. A wrong date can bring an escalation on, and delay it by its own time at most. */
-    private long escalate(BuildingPlan plan, long nowUs) {
+    private long escalate(long nowUs) {
         ShardState state = context.state();
         Map<Calling, Long> waiting = new HashMap<>();
         AlarmsChanged.Builder due = AlarmsChanged.newBuilder();
@@ -167,7 +168,7 @@ final class AlarmTimers {
                         && alarm.getEscalatedTo().isEmpty()
                         && state.shelvedAlarms().of(alarm) == null)
                 .forEach(alarm -> {
-                    AlarmPolicySpec policy = AlarmPolicies.of(alarm, plan);
+                    AlarmPolicySpec policy = wideRoutes.escalationOf(alarm, context.plan());
                     if (policy.getEscalateTo().isEmpty()) {
                         return;
                     }

@@ -56,7 +56,11 @@ final class DeviceAlarms {
             Alarm outage = outage(cell.getGateway(), devices, troubled);
             if (outage != null) {
                 alarms.add(outage);
-                explained.addAll(devices);
+                boolean isUnserved = context.state().notes().outage(cell.getGateway()) != null;
+                explained.addAll(isUnserved ? devices : silentAmong(troubled));
+                troubled.stream()
+                        .filter(device -> !explained.contains(device))
+                        .forEach(device -> alarms.addAll(ofDevice(device)));
                 continue;
             }
             Served served = context.state().served(cell.getGateway());
@@ -112,9 +116,7 @@ final class DeviceAlarms {
                     "no gateway serves this cell" + safetyRulesOf(devices),
                     unserved.getSinceWallUs());
         }
-        List<String> silent = troubled.stream()
-                .filter(device -> fitness(device) == Fitness.SILENT)
-                .toList();
+        List<String> silent = silentAmong(troubled);
         return silent.size() >= FEWEST_SILENT_FOR_A_CELL && 2 * silent.size() > devices.size()
                 ? alarm(
                         "unheard",
@@ -122,6 +124,12 @@ final class DeviceAlarms {
                         "most devices of this cell are silent; check its radio" + safetyRulesOf(silent),
                         context.state().device(silent.get(0)).diagnosedUs())
                 : null;
+    }
+
+    private List<String> silentAmong(List<String> devices) {
+        return devices.stream()
+                .filter(device -> fitness(device) == Fitness.SILENT)
+                .toList();
     }
 
     private Alarm overspending(String name, BatteryAdmission.Overspending spending) {
@@ -225,6 +233,9 @@ final class DeviceAlarms {
         }
         if (fitness == Fitness.FAULT) {
             alarms.addAll(faults(device));
+            // A broken probe takes the device's one word of health, and must hide nothing that the device says of
+            // itself.
+            fitness = state.condition();
         }
         String trouble =
                 switch (fitness) {

@@ -87,7 +87,7 @@ final class LoggedAlarms {
         this.lastingCauses = lastingCauses;
         tookOverUs = context.steadyUs();
         lookedUs = tookOverUs;
-        timers = new AlarmTimers(context, watermarks, this::keepTime);
+        timers = new AlarmTimers(context, watermarks, wideRoutes, this::keepTime);
         context.state().conditions().all().stream()
                 .filter(alarm -> NOTICED_WITHIN_US.containsKey(alarm.getKind()))
                 .forEach(alarm -> unnoticed.add(alarm.getConditionId()));

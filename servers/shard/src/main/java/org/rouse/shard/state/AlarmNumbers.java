@@ -43,7 +43,8 @@ public final class AlarmNumbers {
                 }
                 if (index == 0 && !isWorkedOut(seek.bag(), plan)) {
                     keys.add(field.variable());
-                } else if (orders(field.condition())) {
+                } else if (orders(field.condition())
+                        && (!AlarmText.mayAskForAName(field.condition()) || isAReading(seek, plan))) {
                     measured.add(field.variable());
                 } else if (field.condition().equals(Condition.ANY) && isAReading(seek, plan)) {
                     (isWorkedOut(seek.bag(), plan) ? measured : readings).add(field.variable());

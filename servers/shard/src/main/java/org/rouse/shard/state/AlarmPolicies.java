@@ -16,11 +16,14 @@ public final class AlarmPolicies {
 
     private AlarmPolicies() {}
 
-    /** With its severity, its route and its shelving. */
+    /** With its severity, its routes and its shelving. */
     public static Alarm.Builder described(Alarm alarm, ShardState state) {
         AlarmPolicySpec policy = of(alarm, state.plan.source());
         Alarm.Builder described =
                 alarm.toBuilder().setSeverity(policy.getSeverity()).setRoute(policy.getRoute());
+        if (!alarm.getEscalatedTo().isEmpty() && !policy.getEscalateTo().isEmpty()) {
+            described.setEscalatedTo(policy.getEscalateTo());
+        }
         Shelving shelving = state.shelvedAlarms.of(alarm);
         return shelving == null ? described : described.setShelved(shelving);
     }

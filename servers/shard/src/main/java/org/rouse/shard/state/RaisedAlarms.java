@@ -18,6 +18,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.AlarmText;
 import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.StateImage;
@@ -66,6 +67,12 @@ public final class RaisedAlarms {
     /** Whether the log has the alarm's cause as lasting. Its subject is then a rule. */
     public static boolean lasts(Alarm alarm) {
         return !alarm.getCauseEnded() && LASTING_KINDS.contains(alarm.getKind());
+    }
+
+    /** Whether it is the one alarm that counts those for which there was no room. */
+    public static boolean isOverflow(AlarmOrBuilder alarm) {
+        return alarm.getSubject().equals(OVERFLOW.getSubject())
+                && alarm.getText().equals(OVERFLOW.getText());
     }
 
     public void observe(AlarmObserver newObserver) {
@@ -173,7 +180,7 @@ public final class RaisedAlarms {
                         noteAReturn(alarm.build(), raised);
                     }
                 }
-                raised.add(count(alarm.build(), MOST, factVersion));
+                raised.add(count(alarm.build(), roomFor(commit, plan, factVersion), factVersion));
             }
         }
         if (isOfAMatch && !raised.isEmpty() && factVersion >= LIVES_VERSION) {
@@ -186,6 +193,16 @@ public final class RaisedAlarms {
                                             .anyMatch(wording -> AlarmText.hasWording(alarm.getText(), wording))),
                     listener);
         }
+    }
+
+    /** A flood of lesser alarms leaves room for those of {@code safety} rules. */
+    private int roomFor(Decision commit, Plan plan, int factVersion) {
+        boolean usesTheReserve = open.size() >= MOST
+                && factVersion >= AlarmKey.DETAILS_VERSION
+                && plan.rules().values().stream()
+                        .anyMatch(rule -> rule.priority() == Priority.SAFETY
+                                && rule.name().equals(commit.getRule()));
+        return usesTheReserve ? MOST + MOST / 2 : MOST;
     }
 
     /** A new reading in one match adds to its alarm. Other words, such as another device's name, tell of another cause. */

@@ -28,7 +28,7 @@ final class RandomSite {
     private final StringBuilder deviceRows =
             new StringBuilder("device,gateway,wake_period_s,on_demand,allowance_ua,out_of_service,first\n");
     private final StringBuilder pointRows =
-            new StringBuilder("device,point,role,type,min,max,initial,expires_s,deadband\n");
+            new StringBuilder("device,point,role,type,min,max,initial,expires_s,deadband,unit\n");
     private final StringBuilder bags = new StringBuilder();
 
     /** One point of one device. */
@@ -128,7 +128,7 @@ final class RandomSite {
                     case SLOT -> ",,0,";
                 };
         pointRows.append(device + "," + point + "," + role + ",number," + rest
-                + (wordy && role == Role.SENSOR && dice.chance(0.25) ? "," + dice.between(0, 2) : ",") + "\n");
+                + (wordy && role == Role.SENSOR && dice.chance(0.25) ? "," + dice.between(0, 2) : ",") + ",%\n");
         spots.add(new Spot(device, point, role));
     }
 

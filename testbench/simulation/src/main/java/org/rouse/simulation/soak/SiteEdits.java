@@ -22,7 +22,7 @@ import org.rouse.site.SiteLoader;
  */
 final class SiteEdits {
     private static final long ASK_AGAIN_US = 1_000_000;
-    private static final String SPARE_POINT = ",%sspare,sensor,number,0,9,,,";
+    private static final String SPARE_POINT = ",%sspare,sensor,number,0,9,,,,";
 
     private final Dice dice;
     private final RandomSite randomSite;

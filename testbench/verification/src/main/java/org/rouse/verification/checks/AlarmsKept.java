@@ -3,16 +3,23 @@ package org.rouse.verification.checks;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.AlarmText;
+import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
+import org.rouse.site.StoreBag;
+import org.rouse.tuples.Condition;
+import org.rouse.tuples.Relation;
 import org.rouse.tuples.Value;
 import org.rouse.verification.checks.KnownAlarms.Alarm;
 import org.rouse.verification.history.Commit;
@@ -72,7 +79,7 @@ final class AlarmsKept {
         });
     }
 
-    /** A match adds its later readings to the alarm that it first raised, so texts that differ only in numbers are counted together. {@link AlarmOfAMatch} tells them apart. */
+    /** A match adds its later readings to the alarm that it first raised, so texts that differ only in measurements are counted together. {@link AlarmOfAMatch} tells them apart. */
     private static Object cause(History history, Alarm alarm, List<Value> values) {
         Rule rule = history.rule(alarm.subject());
         // A rule that an edit has added is not in the record, so only its sum can be judged.
@@ -82,8 +89,38 @@ final class AlarmsKept {
         return List.of(
                 alarm.building(),
                 alarm.subject(),
-                values.stream()
-                        .map(value -> value instanceof Value.Decimal ? Value.of(0) : value)
+                IntStream.range(0, values.size())
+                        .mapToObj(place -> values.get(place) instanceof Value.Decimal
+                                        && (rule == null || !names(history, rule, place))
+                                ? Value.of(0)
+                                : values.get(place))
                         .toList());
+    }
+
+    /** Whether the manual surely gives each number at this place of the rule's alarms an alarm of its own. */
+    private static boolean names(History history, Rule rule, int place) {
+        List<List<Expression>> alarms = rule.lines().stream()
+                .filter(line -> Names.ALARMS.equals(line.bag()))
+                .map(Line::expressions)
+                .toList();
+        if (alarms.size() != 1 || place >= alarms.get(0).size()) {
+            return false;
+        }
+        Set<String> variables = alarms.get(0).get(place).variables();
+        return !variables.isEmpty()
+                && rule.lines().stream()
+                        .filter(line ->
+                                !(line instanceof Line.Put) && !Collections.disjoint(line.variables(), variables))
+                        .allMatch(line -> line instanceof Line.Seek seek
+                                && seek.fields().stream()
+                                        .filter(field ->
+                                                field.variable() != null && variables.contains(field.variable()))
+                                        .allMatch(field -> asksForAName(history, seek.bag(), field.condition())));
+    }
+
+    private static boolean asksForAName(History history, String bag, Condition test) {
+        boolean isStored = history.device(bag) == null && !bag.equals(Names.CLOCK) && !StoreBag.isMadeUp(bag);
+        return (test instanceof Condition.Compare compare && compare.relation() == Relation.NOT_EQUAL)
+                || (isStored && AlarmText.mayAskForAName(test));
     }
 }

@@ -1,0 +1,11 @@
+# A flood of alarms hides a fire from its route
+
+**Found by** an independent test of the clients and connectors, on real processes. Release 0.4.0 has it too.
+
+**Showed.** With 2,000 refused badges unacknowledged, a `safety` rule's alarm never reached the fire desk.
+
+**Cause.** It was counted under the one extra alarm, which took only its own route.
+
+**Fix.** `safety` rules have room for 1,000 more, from cluster version 5. The extra alarm goes to the route of each rule with an `alarm` line. Those routes are then called for every alarm that finds no room.
+
+**Tests.** The case of this name, and `AlarmCauseTest.aFloodOfAlarmsKeepsNoRulesRouteFromBeingCalled`.

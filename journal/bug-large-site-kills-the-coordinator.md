@@ -1,0 +1,11 @@
+# A large site kills the coordinator
+
+**Found by** an independent test of the clients and connectors, on real processes. Release 0.4.0 has it too.
+
+**Showed.** With a heap of 300 MiB, `apply` ran it out of memory with 60,000 devices of short names, 400,000 gateways, or 90,000 rows of routes for 100 buildings. 310,000 limit alarms killed it at its next start too. 40,000 devices and 150,000 limits fitted.
+
+**Cause.** `SiteWeight` counted only the characters of tables, and nothing that `alarms.csv` expands to.
+
+**Fix.** It also weighs rows, limits, and each building's copy of a route. These are estimates from the sizes above, so a site near the limit that would have fitted can be refused. The campus weighs 151 MB more.
+
+**Tests.** The case of this name, and `SiteLoaderTest.aCoordinatorWeighsWhatShortRowsStandFor`.
