@@ -7,6 +7,7 @@ info:
     Only a 200 names a transaction's outcome. After anything else, or a lost connection, send the same request again.
     Every write may carry a reason of up to 1,000 characters, for the audit: as `why` in its JSON body, or percent-encoded in the header `Rouse-Why`.
     A transaction that a person sends should have the header `Rouse-By-Hand`, with any value. It is then in the audit even with no reason.
+    A retry should have `Rouse-Age-Ms`, with the milliseconds since the first try, so that it cannot undo a safety command that came between.
   license: {name: Apache-2.0}
 servers:
   - url: http://127.0.0.1:7400
