@@ -1,5 +1,6 @@
 package org.rouse.simulation.cases;
 
+import org.rouse.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -157,6 +158,20 @@ class HeldBackRulesTest {
         assertThat(played.lines("a/fan", DeviceLine.Event.ACT))
                 .map(DeviceLine::atUs)
                 .anyMatch(atUs -> atUs > 40_000_000 && atUs < 50_000_000);
+    }
+
+    @Test
+    @KnownBug(name = "slow-fight-is-never-throttled", failsWith = "the alarms after five minutes")
+    void twoRulesThatFightSlowlyAreThrottled(@TempDir Path folder) {
+        Stage stage = new Stage(folder)
+                .wireDelayMs(300)
+                .actuators("a/fan")
+                .rules("rule on; when; rd a/fan (\"v\", 0); do; put a/fan (\"v\", 1); end")
+                .rules("rule off; when; rd a/fan (\"v\", 1); do; put a/fan (\"v\", 0); end");
+        CompletableFuture<List<String>> alarms = stage.alarmsAt(290_000);
+
+        assertThat(stage.playUnjudged(300).commits("on")).hasSizeGreaterThan(32);
+        assertThat(alarms.join()).as("the alarms after five minutes").anyMatch(alarm -> alarm.startsWith("throttled"));
     }
 
     @Test
