@@ -24,6 +24,7 @@ class DirectoryTest implements Transport {
                     .mapToObj(number -> "coordinator-" + number)
                     .toList(),
             changed -> {});
+    private String ignorant = "";
     private Predicate<String> answers = node -> true;
     private GatewayDirectory answer = GatewayDirectory.getDefaultInstance();
 
@@ -33,6 +34,20 @@ class DirectoryTest implements Transport {
         clock.advance(60_000_000);
 
         assertThat(asked).hasSizeBetween(1, 3);
+    }
+
+    @Test
+    void aGatewayDoesNotStayWithACoordinatorThatNeverLearnsOfItsCell() {
+        GatewayDirectory known = GatewayDirectory.newBuilder().setVersion(3).build();
+        answers = node -> {
+            ignorant = ignorant.isEmpty() ? node : ignorant;
+            directory.receive(node, node.equals(ignorant) ? answer : known);
+            return false;
+        };
+        directory.keepAsking();
+        clock.advance(7_000_000);
+
+        assertThat(directory.current()).isEqualTo(known);
     }
 
     @Test

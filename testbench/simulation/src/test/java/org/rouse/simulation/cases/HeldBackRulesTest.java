@@ -1,6 +1,5 @@
 package org.rouse.simulation.cases;
 
-import org.rouse.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.rules.Priority;
