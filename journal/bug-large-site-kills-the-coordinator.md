@@ -6,6 +6,6 @@
 
 **Cause.** `SiteWeight` counted only the characters of tables, and nothing that `alarms.csv` expands to.
 
-**Fix.** It also weighs rows, limits, and each building's copy of a route. These are estimates from the sizes above, so a site near the limit that would have fitted can be refused. The campus weighs 151 MB more.
+**Fix.** It also weighs rows, limits, and each building's copy of a route. These are estimates from the sizes above, so a site near the limit that would have fitted can be refused. A first guess of 400 bytes for a route still let 7,000 rows for 100 buildings kill the node. The campus weighs 151 MB more.
 
 **Tests.** The case of this name, and `SiteLoaderTest.aCoordinatorWeighsWhatShortRowsStandFor`.

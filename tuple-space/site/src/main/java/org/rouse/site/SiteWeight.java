@@ -24,7 +24,7 @@ final class SiteWeight {
     private static final int FOR_A_POINT = 500;
     private static final int FOR_A_LIMIT = 1_600;
     private static final int FOR_A_CHAR_OF_A_LIMIT = 4;
-    private static final int FOR_A_POLICY = 400;
+    private static final int FOR_A_POLICY = 1_600;
 
     private final long heapBytes;
     private final long mostBytes;
