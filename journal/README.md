@@ -89,6 +89,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Limit alarms, routes and the shelf](limit-alarms.md)
 - [An audit trail that outlives disks](audit-trail.md)
 - [Keeping the audit and the trends](audit-and-trends.md)
+- [Sweeps of the soak after 0.4.0](sweeps-after-0.4.0.md)
 
 ### Replication and recovery
 
@@ -196,6 +197,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [The alarm for a dead detector missed a fire that came late](bug-dead-detector-alarm-misses-a-late-fire.md)
 - [A cell with a dead radio stayed healthy](bug-dead-radio-stays-ok.md)
 - [Disks filled with no warning](bug-disks-fill-without-warning.md)
+- [An edited escalation misses an open alarm](bug-edited-escalation-misses-an-open-alarm.md)
 - [Elections kept a dead device healthy](bug-election-resets-heartbeat.md)
 - [A coordinator on an empty disk cleared every alarm](bug-empty-coordinator-clears-all-alarms.md)
 - [An escalation's route was told that a recurring alarm had cleared](bug-escalation-route-gets-a-false-cleared.md)
@@ -204,6 +206,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A failover closed the alarm of a rule that waited to fire again](bug-failover-closes-a-live-alarm.md)
 - [The status lacks some alarms after a change of leader](bug-failover-hides-noticed-alarms.md)
 - [A probe that breaks in another building ends a rule's alarm](bug-far-broken-probe-ends-an-alarm.md)
+- [A coordinator would stop rather than delete routine history](bug-full-disk-stops-for-history.md)
 - [A high alarm stayed active in the low limit's deadband](bug-high-alarm-stays-in-the-low-deadband.md)
 - [A step of the clock hid decisions](bug-history-clock-step.md)
 - [The history's export stopped at its limit without a word](bug-history-export-cut-in-silence.md)
@@ -235,6 +238,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Trends were out of order under load](bug-trends-out-of-order-under-load.md)
 - [Trends under a clock that was ahead](bug-trends-under-a-clock-that-was-ahead.md)
 - [A ward got an all-clear when its gateway died](bug-ward-gets-all-clear-when-its-gateway-dies.md)
+- [A webhook's alarms share the id null](bug-webhook-alarms-share-a-null-id.md)
 - [A webhook took a rerouted alarm for cleared](bug-webhook-clears-a-rerouted-live-alarm.md)
 - [A receiver was left believing that an active alarm was shelved](bug-webhook-left-believing-alarm-shelved.md)
 - [An outage erased a wired point's trend back to its last change](bug-wired-trend-erased-back-to-last-change.md)
@@ -255,9 +259,11 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [`rouse batteries` listed devices on the mains](bug-batteries-lists-mains.md)
 - [A stream that broke early gave old outcomes as new](bug-broken-first-stream-replays-old-outcomes.md)
 - [A tap acknowledged an alarm that had just slid under it](bug-console-acknowledges-wrong-alarm.md)
+- [The console calls a building beyond a cut line leaderless](bug-console-calls-a-far-building-leaderless.md)
 - [The console said "Confirmed" while a part was pending](bug-console-confirms-too-soon.md)
 - [Devices were listed as `ok` while Health counted them unreachable](bug-console-devices-ok-without-gateway.md)
 - [A form of the console erased another person's change](bug-console-erases-anothers-change.md)
+- [The console offers a release that the token lacks](bug-console-offers-a-release-it-lacks.md)
 - [The console showed a part as the whole](bug-console-partial-as-whole.md)
 - [The console released a newer hold than it showed](bug-console-releases-a-newer-hold.md)
 - [The console's repeat of a shelving could undo a later unshelving](bug-console-repeats-a-shelving.md)
@@ -286,6 +292,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [An echo can pass for a report](bug-mqtt-echo-passes-for-a-report.md)
 - [An expired event stayed in MQTT's reading](bug-mqtt-expired-event-stays.md)
 - [MQTT called a healthy device `unreachable` for good](bug-mqtt-health-stays-unreachable.md)
+- [A leak in the first message after a rejoin is dropped](bug-mqtt-leak-after-a-rejoin-is-dropped.md)
 - [The bridge lost outcomes and did not say so](bug-mqtt-loses-outcomes-in-silence.md)
 - [The bridge was online while no building had a leader](bug-mqtt-online-while-building-is-leaderless.md)
 - [An order ran 42 s after it was published](bug-mqtt-order-runs-long-after-bridge-went-away.md)
@@ -333,6 +340,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A building that was added after the backup gave its ids out twice](bug-building-added-after-backup-reuses-ids.md)
 - [`compare` agreed with a hold that `resume` then ended](bug-compare-misses-a-momentary-hold.md)
 - [Edits did nothing after the catalog was forced](bug-edits-void-after-forced-catalog.md)
+- [A restore that could not succeed paused the buildings that it reached](bug-failed-restore-pauses-in-silence.md)
 - [Forcing recovery wiped shards that were serving](bug-force-wipes-healthy-shard.md)
 - [A forced catalog gave out old files as those in force](bug-forced-catalog-passes-old-files-as-in-force.md)
 - [After the catalog was forced, the next `apply` swapped two devices](bug-forced-catalog-swaps-devices.md)
@@ -417,7 +425,10 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 
 ### Holds, stages and interlocks
 
+- [An aggregate hides a safety rule's trouble](bug-aggregate-hides-a-safety-rules-trouble.md)
 - [A comfort rule cancelled a safety stage](bug-comfort-supersedes-a-safety-stage.md)
+- [Devices with crossed interlocks wait for each other after a plain pause](bug-crossed-interlocks-refuse-safety.md)
+- [A dead cell tells no safety rule's route](bug-dead-cell-tells-no-safety-route.md)
 - [A dropped part could show `applied` again](bug-dropped-part-is-forgotten.md)
 - [An emptied BACnet slot refuses a safety stop](bug-emptied-slot-refuses-a-safety-stop.md)
 - [A long hold outlasted its time after a power cut](bug-end-of-a-hold-waits.md)
@@ -450,11 +461,13 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A loop opened a damper after a `safety` put had stopped its fan](bug-loop-opens-damper-after-safety-put.md)
 - [A loop opened a damper while its fan was stopped at the panel](bug-loop-opens-damper-while-fan-is-overridden.md)
 - [A loop opened a damper after a hold had stopped its fan](bug-loop-opens-damper-with-fan-off.md)
+- [A loop rested for nine minutes after its device was back](bug-loop-rests-after-an-outage.md)
 - [A loop ran on the last aggregate of a building that was down](bug-loop-runs-on-a-lost-buildings-aggregate.md)
 - [A momentary command was given again](bug-momentary-command-is-given-again.md)
 - [A wiped bolt never moved, and the next stage said locked](bug-momentary-dropped.md)
 - [A new loop ran twice in a period](bug-new-loop-runs-twice-in-a-period.md)
 - [A `none` on a device stopped the leader while a `then` waited](bug-none-while-a-then-is-owed.md)
+- [A press from before a safety put opened the gas](bug-old-event-undoes-a-safety-put.md)
 - [An old hold's timer cancelled its renewal](bug-old-hold-ends-the-new.md)
 - [A part is `overdue` too soon if its commit waited for a majority](bug-overdue-counts-from-the-proposal.md)
 - [The end of a hold, and a later stage, waited long after an outage](bug-owed-work-waits-after-an-outage.md)
@@ -462,6 +475,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A power cut just after acting restarted a long hold](bug-power-cut-after-acting-restarts-a-long-hold.md)
 - [A device's power cut hid its last commands](bug-power-cut-hides-commands.md)
 - [A client's put left a pump running against a closed valve](bug-put-under-exempt-hold-breaks-interlock.md)
+- [A queued event undid a `safety` put that committed with the firing before it](bug-queued-match-ties-with-a-safety-put.md)
 - [A device that joined again overran a long hold](bug-rejoined-device-overruns-a-long-hold.md)
 - [A release misses a hold that waits after `then`](bug-release-misses-a-hold-after-then.md)
 - [A release that ended nothing read like one that did (fixed)](bug-release-says-applied-but-hold-stays.md)
@@ -469,7 +483,10 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A restless MQTT device keeps a safety rule from firing](bug-restless-equipment-blocks-a-safety-rule.md)
 - [A returned token let a superseded rule undo a safety put](bug-returned-token-undoes-safety-put.md)
 - [0.4 passed an interlock, and was written as 0](bug-rounded-write-breaks-an-interlock.md)
+- [`safety` waited behind long transactions](bug-safety-waits-behind-a-flood.md)
 - [A transaction read a setting's old value after its change had committed](bug-setpoint-reads-stale-after-its-change.md)
+- [A rule that kept setting itself off was never throttled if each turn took over a second](bug-slow-loop-is-never-throttled.md)
+- [A stage went on after a commit had countered the one before it](bug-stage-follows-a-first-word.md)
 - [A later stage was superseded while it still kept its point](bug-stage-is-superseded-too-soon.md)
 - [A stage ran before the put at another site above it](bug-stage-runs-before-its-far-put.md)
 - [The rest of a stage went ahead without its superseded command](bug-superseded-command-leaves-its-stage.md)
@@ -486,6 +503,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 
 - [A transaction across sites passed queued puts](bug-across-sites-put-passes-queued-puts.md)
 - [Readings inside a band pushed a match out of a rule's memory](bug-band-on-a-busy-sensor-forgets-a-match.md)
+- [A broken probe hides an override](bug-broken-probe-hides-an-override.md)
 - [A chained firing committed ahead of its match](bug-chained-firing-commits-in-next-match.md)
 - [A client trusts a revoked coordinator though it could reach another](bug-client-asks-too-few-witnesses.md)
 - [A failover made a gas alarm pass for a repeated minute](bug-clock-rule-forgotten-at-failover.md)
@@ -498,6 +516,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A daily rule fired twice when a fast clock was put right](bug-daily-rule-fires-twice-after-a-fast-clock.md)
 - [A daily rule fired twice in autumn and not in spring](bug-daily-rule-twice-or-never.md)
 - [A detector that died showing smoke hides the next fire](bug-dead-detector-hides-the-next-fire.md)
+- [A backlog from before a gateway's start is dated late](bug-early-backlog-is-dated-late.md)
+- [An edit's record blamed a healthy sensor](bug-edit-blames-a-healthy-alternative.md)
 - [An edit hides a timed match whose readings come late](bug-edit-hides-a-late-timed-match.md)
 - [An edit made a match of late readings](bug-edit-makes-a-match-of-late-readings.md)
 - [A rule on an event and a second line missed a match in silence](bug-event-with-a-second-line-is-missed-in-silence.md)
@@ -511,28 +531,36 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [With one coordinator down, a filling disk cost the majority](bug-filling-disk-stops-the-last-majority.md)
 - [A match that had fired was recorded as missed some time later](bug-fired-match-is-missed-later.md)
 - [A device's first join can raise a false "may have missed"](bug-first-join-raises-a-false-doubt.md)
+- [A flood of alarms hides a fire from its route](bug-flood-hides-a-fire-from-its-route.md)
 - [Another writer's value is erased with a hold](bug-foreign-write-before-read-back-is-erased.md)
 - [A fraction is written as a state](bug-fraction-is-written-as-a-state.md)
 - [A match among readings that found no room left no trace](bug-full-backlog-hides-a-match.md)
 - [A full disk deletes records before their time](bug-full-disk-deletes-records.md)
 - [A gateway kept a directory that its cluster had lost](bug-gateway-clings-to-a-lost-directory.md)
 - [After an uptime had run over, a gateway's restart started a fan](bug-gateway-restart-after-a-wrap-starts-a-fan.md)
+- [A restarted gateway never served its cell again](bug-gateway-stays-with-an-ignorant-coordinator.md)
 - [A match that passed on before it fired is also missed](bug-handover-before-a-firing-is-also-missed.md)
 - [A rule keeps ending with `budget` long after the last fault](bug-held-back.md)
 - [A hung disk leaves a restarted controller's slots empty](bug-hung-disk-leaves-slots-empty.md)
 - [`valid-at-decision` failed a `none` that was right](bug-kept-event-fails-a-right-none.md)
+- [A large site kills the coordinator](bug-large-site-kills-the-coordinator.md)
 - [An end from before a firing made its match fire twice](bug-late-clear-fires-a-match-twice.md)
 - [A late end split a match ahead of the rest of its backlog](bug-late-end-splits-a-match-ahead-of-its-backlog.md)
+- [Equipment that first joins after a restore refuses a safety stop](bug-late-first-join-is-an-override.md)
 - [A flicker that is heard late loses a `when for` match](bug-late-flicker-loses-a-when-for-match.md)
 - [One match fires twice when it passes to a detector that is heard late](bug-late-handover-splits-a-match.md)
 - [A late beginning swallowed the next match](bug-late-true-swallows-the-next-match.md)
 - [A device with a lost cluster's later epoch stayed deaf for good](bug-later-epoch-locks-a-device-out.md)
+- [Lent tokens kept a `when for` waiting, with no record of why](bug-lent-token-keeps-a-rule-waiting.md)
 - [Tokens that were lent in turn kept a `when for` from firing](bug-lent-token-restarts-a-timer.md)
 - [A long cut in the middle of a move stops a rule, and then repeats it](bug-long-cut-repeats-a-moved-rule.md)
+- [A rule that joins a sensor with a long queue drained it slowly](bug-long-queue-drains-slowly.md)
+- [A lost cluster waits for a coordinator that was removed](bug-lost-cluster-waits-for-a-removed-coordinator.md)
 - [A line that many tuples fit goes by the order of arrival](bug-many-tuples-go-by-arrival.md)
 - [One match committed twice after a failover](bug-match-commits-twice-after-failover.md)
 - [A match that passes between two buildings' bags fires twice](bug-match-handed-between-buildings-fires-twice.md)
 - [New equipment joined as overridden](bug-new-equipment-joins-as-overridden.md)
+- [A match that began just after its sensor's restart was superseded by an older `safety` put](bug-new-match-after-a-restart-is-superseded.md)
 - [A new request beside a reading counts as a returned token](bug-new-request-is-superseded.md)
 - [A tuple inherited another's `when for` timer](bug-next-tuple-inherits-a-when-for-timer.md)
 - [A room that is known by a number hides under another's alarm (open)](bug-numbered-room-hides-under-another.md)
@@ -554,8 +582,10 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A rebooting detector hid smoke](bug-rebooting-detector-hides-smoke.md)
 - [A device that joins again drops its events](bug-rejoin-drops-events.md)
 - [A ward's release of several holds ended none](bug-release-by-alias-ends-nothing.md)
+- [A repeated rollback brought the bad edit back](bug-repeated-rollback-brings-the-edit-back.md)
 - [A repeated `token create` brought back a revoked token](bug-repeated-token-create-undoes-a-revoke.md)
 - [Large answers to small transactions filled the heap](bug-repeats-of-a-large-answer-fill-the-heap.md)
+- [A request that was held up on its way undid a safety put](bug-resent-request-passes-for-new.md)
 - [A reset left a schedule's exceptions](bug-reset-keeps-exceptions.md)
 - [A pump that had restarted was started against its closed valve](bug-restarted-pump-runs-against-its-valve.md)
 - [A restless sensor loses readings](bug-restless-sensor-loses-readings.md)
@@ -565,17 +595,22 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A second line on a sensor hid a break that was heard late](bug-second-line-hides-a-late-break.md)
 - [A second match on a paused building's sensor never fired in another building](bug-second-match-in-a-far-pause-never-fires.md)
 - [A match that ended and began again in a pause never fired](bug-second-match-in-a-pause-never-fires.md)
+- [Three seeds stopped failing with no known fix](bug-seeds-that-moved.md)
 - [A late press that was served was also recorded as missed](bug-served-press-is-also-missed.md)
 - [`rouse set` could not safely be run again](bug-set-prints-no-key.md)
 - [A shared counter kept a `when for` rule from ever firing](bug-shared-counter-starves-a-when-for.md)
 - [A detector whose end was heard late hid the next fire](bug-short-outage-hides-the-next-fire.md)
 - [A short `when for` match was recorded as missed](bug-short-when-for-match-raises-a-false-missed.md)
 - [A sign-out reported success while its session worked at a site](bug-sign-out-hides-a-cut-off-site.md)
+- [A large unit number let a replaced unit come back](bug-skipped-unit-number-revives-an-old-unit.md)
 - [Records queued without bound for a slow disk](bug-slow-disk-queues-records.md)
+- [Two rules that keep setting each other off slowly are never throttled](bug-slow-fight-is-never-throttled.md)
 - [Late dates and brief terms gave wrong records of misses](bug-slow-first-batches-hide-a-match.md)
+- [A coordinator with a small heap dies as it catches up](bug-small-heap-dies-after-a-pause.md)
 - [A coordinator stopped for a slow disk that was sound](bug-sound-disk-passes-for-slow.md)
 - [Stopping a pump that waited for its interlock started plant](bug-stop-of-a-waiting-pump-starts-plant.md)
 - [A far detector spends too much in a storm of alarms (open)](bug-storm-drains-a-far-detector.md)
+- [Superseded events that never expire fill their device](bug-superseded-events-fill-their-device.md)
 - [A rule's first firing is marked as a possible repeat](bug-superseded-match-passes-for-a-firing.md)
 - [A rule with `then` falls behind its events](bug-then-falls-behind.md)
 - [A third alternative made a timer run out early](bug-third-alternative-shortens-a-timer.md)
@@ -588,11 +623,14 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A match of several sensors had no record if their late readings reached two leaders](bug-two-sensor-match-lost-at-failover.md)
 - [Late readings of two sensors lost a match, or made one up](bug-two-sensor-match-lost.md)
 - [A `let` whose value had not changed fired its rule again](bug-unchanged-let-fires-a-rule-again.md)
+- [An unheard cell hides the alarms of its live devices](bug-unheard-cell-hides-live-devices.md)
+- [One unknown host name stopped every node from starting](bug-unknown-host-stops-every-start.md)
 - [A rule that is slowed for a battery waits with nothing on record](bug-untraced-silent-miss.md)
 - [A rule with alternatives committed twice with one value](bug-value-of-alternatives-fires-twice.md)
 - [A vote on a skipped reading counted for an older one](bug-vote-on-a-skipped-reading.md)
 - [The wait after a late end lost a brief fire](bug-wait-after-a-late-end-loses-a-brief-fire.md)
 - [An event that waited in its bag hid another's missed match](bug-waiting-event-hides-a-missed-one.md)
+- [A transaction that waited its turn probed a device without pause](bug-waiting-request-probes-without-pause.md)
 - [`rouse watch --count` exited with 0 after a gap](bug-watch-exits-0-after-a-gap.md)
 - [A `when for` whose timer ran across a blackout was missed in silence](bug-when-for-across-a-blackout-is-missed-in-silence.md)
 - [A `when for` counted time in which its sensor recorded nothing](bug-when-for-counts-unrecorded-time.md)
@@ -775,6 +813,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [`apply --building` moved another building's plant](bug-apply-to-one-building-moves-the-others.md)
 - [A borrowed unit ran at its old room's speed](bug-borrowed-unit-drops-hold.md)
 - [A Brick import gave two air handlers one label](bug-brick-labels-confuse-things-of-one-name.md)
+- [A Brick import left laboratories and offices out of `rooms`](bug-brick-rooms-omit-laboratories.md)
 - [`where` skipped a box that two air handlers feed](bug-brick-where-skips-a-box-with-two-feeders.md)
 - [A disable was lost if it came while its zone was being renamed](bug-disable-during-a-rename-is-lost.md)
 - [A disabled rule fired after an edit](bug-disable-lost-when-home-moves.md)
@@ -837,6 +876,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A rule that an edit moves can fire in both homes](bug-slow-move-fires-in-both-homes.md)
 - [A site of 1 MB ran a majority out of heap](bug-small-site-exhausts-coordinators.md)
 - [Swapping two rooms' detectors ended the order that disabled one room's rule](bug-swapped-detectors-end-a-disable.md)
+- [Rooms that swap names fire their rules again](bug-swapped-rooms-fire-again.md)
 - [A short disable of a template ended a longer one of its rule](bug-template-disable-ends-longer-disable.md)
 - [A template's name stayed unfilled in a string](bug-template-name-in-string.md)
 - [A unit under a new name repeated nonces](bug-unit-under-a-new-name.md)
