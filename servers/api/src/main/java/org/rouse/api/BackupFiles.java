@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.TokenGrant;
@@ -60,7 +61,7 @@ final class BackupFiles {
         }
         CompletableFuture<List<String>> written = backups.take(
                         wallUs(), writer::useFormat, page -> CompletableFuture.runAsync(() -> writer.add(page)))
-                .thenCompose(backup -> LabelReading.kept(backup, coordinator))
+                .thenCompose(backup -> LabelReading.kept(backup, coordinator, ForkJoinPool.commonPool()))
                 .thenApplyAsync(backup -> {
                     writer.finish(backup);
                     return List.copyOf(backup.getAuditLackingList());

@@ -25,7 +25,7 @@ public final class ClassArchiveRun {
              "entries": [{"tuple": [1]}], "site_version": 1, "cluster_version": 5, "coordinators": [{}],
              "buildings": [{"name": "b", "leader": "a", "alarms": [{"kind": "k", "subject": "s", "text": "t"}]}],
              "decisions": [{"outcome": "committed", "decided": "2027-01-05T00:00:00Z", "ops": [{"op": "put"}]}],
-             "items": [{"line": "l"}], "rows": [{"device": "d"}], "versions": [{"version": 1}, {"version": 2}],
+             "items": [{"line": "l"}], "rows": [{"device": "d"}], "versions": [{"version": 1}, {"version": 2, "why": ""}],
              "paused": [{"building": "b", "findings": [{"device": "d"}]}]}
             """;
 

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.UnavailableException;
@@ -23,7 +24,7 @@ public final class LabelReading {
     private LabelReading() {}
 
     /** The backup, with files that mean what the buildings run. */
-    public static CompletableFuture<Backup> kept(Backup backup, Coordinator coordinator) {
+    public static CompletableFuture<Backup> kept(Backup backup, Coordinator coordinator, Executor background) {
         if (!backup.getFilesOrDefault(SiteFiles.DEVICES, "").contains("|")
                 && backup.getFilesMap().values().stream().noneMatch(FILLED_IN.asPredicate())) {
             return CompletableFuture.completedFuture(backup);
@@ -32,10 +33,12 @@ public final class LabelReading {
                 .plans(backup.getSiteVersion())
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(new UnavailableException(
                         "the site changed during the backup, or the catalog did not answer; ask again")))
-                .thenApplyAsync(running -> backup.toBuilder()
-                        .putAllFiles(asRun(SiteFiles.of(backup.getFilesMap()), running.getPlansList())
-                                .files())
-                        .build());
+                .thenApplyAsync(
+                        running -> backup.toBuilder()
+                                .putAllFiles(asRun(SiteFiles.of(backup.getFilesMap()), running.getPlansList())
+                                        .files())
+                                .build(),
+                        background);
     }
 
     static SiteFiles asRun(SiteFiles files, List<StoredPlan> plans) {
