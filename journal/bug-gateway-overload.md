@@ -121,3 +121,13 @@ In simulation, locks outlast 30 s with coordinators at 0.07 of what they need, a
 `LongShortageTest` has the expected failure. `applied` also shows over 5 s late with coordinators at an eighth.
 
 `ShortOfTimeTest` still fails, with 6 of 60 rules held back for about 35 s. Not blaming the channel for a vote that a starved gateway explains left 7, and was not kept.
+
+**The real runs, before and after.** Each ran once, on a shared machine.
+
+| run | before | after |
+|---|---|---|
+| `benchmarks/overload coordinators --cells 150`, for 40 s. The quarter was 0.50 cores before and 0.58 after. | `no-match-forgotten` failed 31 times. 29 commits a second; longest lock 18 s. | No check failed. 50 commits a second; longest lock 14 s. |
+| The half peak on 5 cores | 7 checks failed: 35 late locks, no late command, 2 late holds. 524 commits a second. | **10 failed:** 1 late lock, 28 late commands, 1 late hold. 417 commits a second. |
+
+Both runs on 5 cores settled. The second had other changes too, and was slower even before its first fault. The three late commands that were read had been committed just before all gateways were killed, and came about 20 s after those had started again.
+Its late hold was released at once, but the device did not vote. Neither was traced. It also superseded presses that were up to 6 s or more newer than a `safety` put in another building, which was not traced either.
