@@ -53,7 +53,8 @@ final class BuildingImages {
             return held;
         }
         HeldUp.Builder moved = held.toBuilder();
-        moved.getEventDatesBuilderList().forEach(event -> event.setSteadyUs(event.getSteadyUs() + byUs));
+        moved.getEventDatesBuilderList()
+                .forEach(event -> event.setSteadyUs(event.getSteadyUs() + byUs).setCrossedOutage(true));
         moved.getFarCommandsBuilderList().forEach(command -> command.setSteadyUs(command.getSteadyUs() + byUs));
         return moved.setSinceSteadyUs(held.getSinceSteadyUs() + byUs)
                 .setCrossedOutage(true)

@@ -30,8 +30,7 @@ final class OutageFacts {
     }
 
     private static void tellRules(ShardState state) {
-        state.heldUp.replaceAll((rule, held) ->
-                held.toBuilder().setCrossedOutage(held.hasSinceSteadyUs()).build());
+        state.heldUp.replaceAll((rule, held) -> BuildingImages.shifted(held, 0));
         if (state.factVersion >= 4) {
             state.pasts.noteOutage();
         } else {
