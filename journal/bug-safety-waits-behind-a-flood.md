@@ -32,3 +32,7 @@ In ten runs of the case, three or four clusters at a time on four cores, the slo
 
 **Tests.** `SafetyFirstTest`, `RequestTurnsTest`, `LongLineParserTest`, and `checks/bugs/run safety-waits-behind-a-flood`. Its
 variants `readers` and `lists` passed before the fix too, though `lists` kept a request waiting for 1.7 s, against 0.4 s after it.
+
+**The case's verdict** was at first a plain limit of 4 s. With ten clusters on four cores, the slowest request of ten runs took 5.2 to 8.5 s, though only 5 to 8 of the flood committed meanwhile.
+So a wait of over 4 s now fails only if a fifteenth of the flood (20) passed it, and a `safety` request that does not commit always fails.
+The code before the fix failed three runs of three on both counts, with 27 to 52 ahead.

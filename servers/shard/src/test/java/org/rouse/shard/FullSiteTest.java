@@ -87,6 +87,15 @@ class FullSiteTest {
         assertThat(campus.tuples("b/store")).hasSize(501);
     }
 
+    @Test
+    void aBuildingThatWasFullWhenItsLineWasCutStopsNoPutsForTheRestOfTheCut() {
+        IntStream.range(0, 500).forEach(number -> send(number, Urgency.NORMAL));
+        campus.deaf.add("b");
+        campus.pass(6_000);
+
+        assertThat(send(500, Urgency.NORMAL).getOutcome()).isEqualTo(COMMITTED);
+    }
+
     private Decision send(int number, Urgency urgency) {
         return run("rd a/tokens (_); put b/store (" + number + ")", urgency);
     }

@@ -80,6 +80,42 @@ class SafetyFirstTest {
         assertThat(keysCommitted()).hasSize(101);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4_000})
+    void longTransactionsDoNotShutOutOneFromAnotherBuilding(int chars) {
+        campus.log("a").commitUs = 100_000;
+        flood(200, puts("a/store", 4_000), Urgency.COMFORT);
+        campus.submit("far", "put b/count (1); " + puts("a/count", chars), Urgency.COMFORT);
+        campus.pass(500);
+
+        assertThat(keysCommitted()).contains("far");
+    }
+
+    @Test
+    void longTransactionsFromAnotherBuildingLeaveRoomForAMoreUrgentOne() {
+        campus.log("a").commitUs = 100_000;
+        flood(200, "put b/count (1); " + puts("a/store", 4_000), Urgency.COMFORT);
+        campus.pass(150);
+        campus.submit("manual", "put a/count (1)", Urgency.MANUAL);
+        campus.pass(350);
+
+        assertThat(keysCommitted()).contains("manual").hasSizeLessThan(60);
+    }
+
+    @Test
+    void aRequestThatWaitedForAHandoverCannotUndoASafetyRuleThatFiredMeanwhile() {
+        TestCampus guarded =
+                new TestCampus("rule r; priority safety; when; rd a/co2 (\"v\", 7); do; put a/fan (\"v\", 2); end");
+        guarded.log("a").shard().drain();
+        List<ShardReply> older = guarded.submit("older", "put a/fan (\"v\", 1)", Urgency.COMFORT);
+        guarded.pass(50);
+        guarded.gateway("a").sample("a/co2", 7);
+        guarded.pass(2_000);
+
+        assertThat(guarded.outcomes("r")).containsExactly(COMMITTED);
+        assertThat(TestCampus.decision(older).getDetail()).contains("meanwhile the safety rule r commanded");
+    }
+
     @Test
     void aLesserHolderThatRanksAsOlderHoldsUpSafetyForHalfASecond() {
         campus.gateway("a").mute.add("a/lamp");
@@ -90,6 +126,10 @@ class SafetyFirstTest {
         campus.pass(600);
 
         assertThat(keysCommitted()).containsExactly("safety");
+    }
+
+    private static String puts(String bag, int chars) {
+        return ("put " + bag + " (\"" + "x".repeat(chars) + "\"); ").repeat(20);
     }
 
     private void flood(int count, String lines, Urgency urgency) {

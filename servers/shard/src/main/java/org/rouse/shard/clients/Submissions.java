@@ -113,7 +113,19 @@ public final class Submissions {
                     .build());
             return;
         }
-        recall(key, 0, reply, known -> answerOrStart(submit, known, warrant, reply));
+        consider(submit, context.steadyUs(), warrant, reply);
+    }
+
+    private void consider(Submit submit, long cameUs, Warrant warrant, Consumer<ShardReply> reply) {
+        recall(submit.getKey(), 0, reply, known -> answerOrStart(submit, cameUs, known, warrant, reply));
+    }
+
+    /** A request is no newer for having waited here, or it could undo a {@code safety} command of that time. */
+    private Submit aged(Submit submit, long cameUs) {
+        long ageMs = submit.getAgeMs() + (context.steadyUs() - cameUs) / 1000;
+        return submit.toBuilder()
+                .setAgeMs((int) Math.min(ageMs, Integer.MAX_VALUE))
+                .build();
     }
 
     /**
@@ -147,7 +159,8 @@ public final class Submissions {
         }));
     }
 
-    private void answerOrStart(Submit submit, @Nullable Decided known, Warrant warrant, Consumer<ShardReply> reply) {
+    private void answerOrStart(
+            Submit submit, long cameUs, @Nullable Decided known, Warrant warrant, Consumer<ShardReply> reply) {
         String key = submit.getKey();
         long linesHash = linesHash(submit.getOwner(), submit.getLines());
         Running under = known == null ? running.get(key) : null;
@@ -172,7 +185,7 @@ public final class Submissions {
             reply.accept(RevocationGuard.REVOKED);
         } else if (isDraining()) {
             // If the leadership goes meanwhile, the request is passed to the next leader.
-            context.agenda().after(DRAIN_POLL_US, () -> submit(submit, warrant, reply));
+            context.agenda().after(DRAIN_POLL_US, () -> consider(submit, cameUs, warrant, reply));
         } else if (!room.admits(submit.getUrgency())) {
             reply.accept(Replies.unavailable("the shard of " + context.building() + " is too busy to take a new key"));
         } else {
@@ -193,7 +206,7 @@ public final class Submissions {
                         Reason.INVALID,
                         "these lines have met an internal error, and are set aside until its alarm is acknowledged");
             } else {
-                startInTurn(submit, warrant, client);
+                startInTurn(aged(submit, cameUs), warrant, client);
             }
         }
     }

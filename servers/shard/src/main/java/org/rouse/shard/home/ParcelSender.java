@@ -1,11 +1,10 @@
 package org.rouse.shard.home;
 
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.rouse.messages.proto.Parcel;
@@ -24,6 +23,7 @@ public final class ParcelSender {
     private static final int MOST_PARCELS = 500;
     private static final int MOST_BYTES = 64 << 10;
     private static final long REPEAT_AFTER_US = 1_000_000;
+    private static final long FULL_FOR_US = 5 * REPEAT_AFTER_US;
 
     private final LeaderContext context;
     private final ShardSender peers;
@@ -31,8 +31,8 @@ public final class ParcelSender {
     private final Supplier<SiteMap> sites;
     private final Map<String, Awaited> awaited = new TreeMap<>();
 
-    /** The buildings whose last receipt said that their bags are full. */
-    private final Set<String> full = new HashSet<>();
+    /** The buildings whose last receipt said that their bags are full. Behind a cut line that may have changed. */
+    private final Map<String, Long> fullUntilUs = new HashMap<>();
 
     /** A shipment with no receipt. {@code sinceUs} is when the last one came, or the first parcel was sent. */
     private record Awaited(long sinceUs, long sentUs, long safetyNumber) {}
@@ -62,16 +62,20 @@ public final class ParcelSender {
 
     /** Whether the building is full and a whole shipment waits for it. Any more would stand in the way of a {@code safety} parcel. */
     boolean isBackedUp(String building) {
-        Collection<Parcel> queued = full.contains(building) ? parcels().queuedFor(building) : List.of();
+        Collection<Parcel> queued = isFull(building) ? parcels().queuedFor(building) : List.of();
         return queued.size() >= MOST_PARCELS
                 || queued.stream().mapToLong(Parcel::getSerializedSize).sum() >= MOST_BYTES;
     }
 
+    private boolean isFull(String building) {
+        return context.steadyUs() < fullUntilUs.getOrDefault(building, Long.MIN_VALUE);
+    }
+
     public void received(String building, long number, boolean isFull) {
         if (isFull) {
-            full.add(building);
+            fullUntilUs.put(building, context.steadyUs() + FULL_FOR_US);
         } else {
-            full.remove(building);
+            fullUntilUs.remove(building);
         }
         Iterator<Parcel> queued = parcels().queuedFor(building).iterator();
         if (!context.isPaused() && queued.hasNext() && queued.next().getNumber() <= number) {
@@ -95,7 +99,7 @@ public final class ParcelSender {
             long safetyNumber = parcels().newestSafetyFor(building);
             if (last == null
                     || nowUs - last.sentUs >= REPEAT_AFTER_US
-                    || (full.contains(building) && safetyNumber > last.safetyNumber)) {
+                    || (isFull(building) && safetyNumber > last.safetyNumber)) {
                 awaited.put(building, new Awaited(last == null ? nowUs : last.sinceUs, nowUs, safetyNumber));
                 ship(building, last != null);
             }

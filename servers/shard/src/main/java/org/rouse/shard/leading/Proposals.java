@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
+import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.StaleVote;
@@ -50,6 +51,7 @@ public final class Proposals {
     private long quickestCommitUs = NEVER;
     private int uncommittedFacts;
     private long uncommittedBulkBytes;
+    private long uncommittedForeignBulkBytes;
     private long proposedUs;
     private long timedUntilUs = Long.MIN_VALUE;
     private List<StaleVote> justStale = List.of();
@@ -63,6 +65,7 @@ public final class Proposals {
         final LogEntry.Builder entry = LogEntry.newBuilder();
         final List<Runnable> waiting = new ArrayList<>();
         long bulkBytes;
+        long foreignBulkBytes;
         long periodUs = NEVER;
         /** A busy leader proposes it later than this. */
         long dueUs = NEVER;
@@ -230,6 +233,7 @@ public final class Proposals {
         }
         uncommittedFacts -= batch.entry.getFactsCount();
         uncommittedBulkBytes -= batch.bulkBytes;
+        uncommittedForeignBulkBytes -= batch.foreignBulkBytes;
         proposed.removeFirst();
         Invariants.check(
                 !proposed.isEmpty() || uncommittedFacts == open.entry.getFactsCount(),
@@ -256,11 +260,25 @@ public final class Proposals {
                 : hasRoom() && uncommittedBulkBytes < MOST_UNCOMMITTED_BULK_BYTES;
     }
 
+    /** Other shards' branches have room of their own. They cannot queue here, and those that do take theirs as soon as it is free. */
+    public boolean hasRoomToJoin(Advance request) {
+        return request.getUrgency() == Urgency.SAFETY
+                ? hasRoomToStart(Urgency.SAFETY)
+                : hasRoom()
+                        && (uncommittedForeignBulkBytes < MOST_UNCOMMITTED_BULK_BYTES
+                                || request.getSerializedSize() <= BULKY_BYTES);
+    }
+
     private void add(Fact fact) {
         if ((fact.hasDecided() || fact.hasPrepared()) && fact.getSerializedSize() > BULKY_BYTES) {
             int counted = Math.min(fact.getSerializedSize(), MOST_UNCOMMITTED_BULK_BYTES / FEWEST_BULKY_TOGETHER);
-            open.bulkBytes += counted;
-            uncommittedBulkBytes += counted;
+            if (fact.hasDecided()) {
+                open.bulkBytes += counted;
+                uncommittedBulkBytes += counted;
+            } else {
+                open.foreignBulkBytes += counted;
+                uncommittedForeignBulkBytes += counted;
+            }
         }
         open.entry.addFacts(fact);
         uncommittedFacts++;

@@ -184,7 +184,7 @@ public final class Participant {
                 return;
             }
             if (context.halted() != null
-                    || (isForeign(branch.txn) && !context.log().hasRoomToStart(request.getUrgency()))) {
+                    || (isForeign(branch.txn) && !context.log().hasRoomToJoin(request))) {
                 tell(branch.stop(
                         Progress.Status.UNREADY,
                         Reason.UNREACHABLE,
