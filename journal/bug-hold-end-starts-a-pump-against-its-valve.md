@@ -10,4 +10,6 @@
 
 **Cost.** That end of a hold needs the coordinators. One new field on the wire, and none in the log.
 
-**Test.** `LostCommandsTest.aPumpThatWasHeldOffThroughThePowerCutWaitsForItsValve`.
+**Two mistakes of that fix** showed in an independent test on real processes. A hold that ran out while the gateway was down ended before the first lease had named any point, so the pump still started. Such an end is now judged when the lease comes. And after a gateway's restart, a hold at 90 over 60 did not end while the valve was silent. A step toward zero is no longer judged. That is decided by the tuples' values, since a BACnet command also carries its slot and never passed for zero.
+
+**Tests.** `LostCommandsTest.aPumpThatWasHeldOffThroughThePowerCutWaitsForItsValve` and `aBoostEndsAfterAGatewaysOutageThoughTheValveIsSilent`, and the case `hold-ends-across-a-gateway-restart`.

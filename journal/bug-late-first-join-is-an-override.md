@@ -10,6 +10,6 @@
 
 **Cost.** A `safety` transaction on overridden wired equipment is refused one round trip later. A new field in the gateway's file. If that file is lost, the override counts as seen.
 
-**Still open.** A `safety` hold at 0 is refused for a fan that is found stopped against its command, because the end of the hold would start it. The presumption would have to outlast the hold.
+**Holds.** The first fix refused a `safety` hold at 0 for a fan that was found stopped, because its end would start the fan. Now the gateway's file keeps the presumption through the hold, and the device shows `override` meanwhile. If that file is lost during the hold, the presumption is lost with it.
 
-**Tests.** `OverrideTest.aFanThatIsFoundRunningWithNoRecordTakesASafetyStopAndNothingElse`, and the case `late-joiner-takes-a-safety-stop`. `aFanThatIsFoundStoppedWithNoRecordTakesASafetyHoldAtZero` is expected to fail.
+**Tests.** In `OverrideTest`: `aFanThatIsFoundRunningWithNoRecordTakesASafetyStopAndNothingElse`, `aFanThatIsFoundStoppedWithNoRecordTakesASafetyHoldAtZero` and `theEndOfASafetyHoldStartsNoFanThatWasFoundStopped`. The case `late-joiner-takes-a-safety-stop`.

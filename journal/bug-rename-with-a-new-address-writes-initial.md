@@ -6,10 +6,8 @@
 
 **Cause.** Without a `hardware_id`, the edit reads as one device that leaves and another that arrives.
 
-**Fix.** The edit is refused, with the way out, if a Modbus device with an `initial` value arrives at a gateway as one with the same output registers leaves it. Guessing the heir was passed over, since a new drive would then get another's commands.
+**Fix.** The edit is refused, with the way out, if a Modbus device with an `initial` value arrives as one with any of its output registers leaves, at whatever gateway. Guessing the heir was passed over, since a new drive would then get another's commands.
 
 **Cost.** A real exchange of that shape takes two edits.
 
-**Not covered.** An edit that changes the gateway as well, or the output registers.
-
-**Test.** `ModbusLimitsTest.aFanThatIsRenamedAsItsAddressChangesRunsOn`.
+**Tests.** `ModbusLimitsTest.aFanThatIsRenamedAsItsAddressChangesRunsOn` and `aRenameWithANewAddressIsRefusedWhateverElseChanges`.

@@ -10,6 +10,6 @@
 
 **Cost.** A restart within about 5 s, and a thousandth of the time unread, of the moment of a wrap shows as `override`. The gateway's file has a new field.
 
-**Not covered.** Other units, a file of 0.4.0, and a gateway whose clock is stepped meanwhile. A `restarts` signal has no such doubt.
+**Still open.** Other units, a file of 0.4.0, and a gateway whose clock is stepped meanwhile. A `restarts` signal has no such doubt.
 
-**Tests.** `TakingBackTest.anUptimeThatRunsOverWhileTheGatewayIsDownIsNoRestart` and `anUptimeThatFallsInASilenceIsARestartUnlessTheTimeExplainsIt`.
+**Tests.** `TakingBackTest.anUptimeThatRunsOverWhileTheGatewayIsDownIsNoRestart` and `anUptimeThatFallsInASilenceIsARestartUnlessTheTimeExplainsIt`. `anUptimeInHalfSecondsThatRunsOverWhileTheGatewayIsDownIsNoRestart` is expected to fail.

@@ -318,6 +318,26 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
         return wanted != null && !point.readbackCheck().shows(seen.value, wanted.value) && !explains(point, seen);
     }
 
+    /** Whether it is owed a start that would leave no trace, if somebody then stopped it. */
+    boolean owesAStart(Point point) {
+        return state instanceof Owed
+                && wanted != null
+                && !wanted.isStop()
+                && stood != null
+                && Command.of(stood.shown).isStop()
+                && point.isReadable()
+                && point.reading() != Reading.REPORTED;
+    }
+
+    /** As if the command had been carried out, and the reading were somebody's answer to it. */
+    static Actuator presumedStopped(Command command, Value reading, long request) {
+        return new Actuator(
+                command,
+                new Stood(Command.of(command.value), command.value),
+                List.of(),
+                new Changed(Cause.PRESUMED, reading, request));
+    }
+
     boolean isPresumed() {
         return state instanceof Changed changed && changed.cause == Cause.PRESUMED;
     }

@@ -27,6 +27,7 @@ import org.rouse.messages.proto.GatewayItem;
 import org.rouse.platform.Loop;
 import org.rouse.proxy.Actuator.Command;
 import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Value;
 import org.rouse.wire.Op;
 
 /**
@@ -325,12 +326,23 @@ final class Commits {
                 .noneMatch(each -> each.ops.isEmpty() || each.ops.stream().anyMatch(op -> op.point() == point))) {
             StoredTuple under = memory.output(point);
             boolean isALine = under != null && isOpen(partOf(under.id()));
-            outputs.uncover(point, command(point, under, !isALine));
+            outputs.uncover(
+                    point,
+                    command(point, under, !isALine),
+                    under != null && raises(hold.op().value(), under.value()));
             driver.lookAgain();
             if (isALine) {
                 outrunALateDisk();
             }
         }
+    }
+
+    /** Whether the move is anything but a step toward zero or false. */
+    private static boolean raises(Value from, Value to) {
+        if (from instanceof Value.Decimal before && to instanceof Value.Decimal after) {
+            return after.number().signum() * after.number().compareTo(before.number()) > 0;
+        }
+        return !to.equals(from) && !Command.of(to).isStop();
     }
 
     /**

@@ -251,6 +251,10 @@ final class Driver {
             onRound.accept(new Round(Map.of(), false));
             return;
         }
+        if (step instanceof Reconciler.Write start && outputs.announceStart(start.point(), start.command())) {
+            onRound.accept(new Round(Map.of(), false));
+            return;
+        }
         Map<Batch, Long> periodsUs = periodsUs();
         Batch routine = plan.batches().stream()
                 .max(Comparator.comparingDouble(
@@ -401,7 +405,7 @@ final class Driver {
                     : busyWrites < MOST_BUSY_REPLIES ? new Port.NotSent() : new Port.Refused(busy.why());
             plan.requestEnded(loop.nowUs() - askedUs, false);
             if (!wasInDoubt && (reply instanceof Port.Refused || reply instanceof Port.NotSent)) {
-                outputs.change(point, output -> output.cleared(command.value()));
+                outputs.neverArrived(point, command.value());
             }
             outputs.change(point, output -> output.answered(equipment.point(point), command, reply, loop.nowUs()));
             if (!(reply instanceof Port.Accepted)) {

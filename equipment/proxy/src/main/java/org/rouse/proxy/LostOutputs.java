@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -26,10 +27,24 @@ final class LostOutputs {
     /** By point, the tuple that was in force when the equipment or its gateway restarted. Nobody has judged the commands under it. */
     private final Map<Integer, Long> inForceAtRestart = new HashMap<>();
 
+    /** Since the last lease. Before its first, a gateway knows of no interlock. */
+    private final Map<Integer, Long> raised = new HashMap<>();
+
     private List<Integer> interlocked = List.of();
 
     void noteInterlocked(List<Integer> these) {
         interlocked = these;
+    }
+
+    /** The end of a hold has raised the output to this tuple's command, which no interlock is known to judge. */
+    void noteRaised(int point, long tuple) {
+        raised.put(point, tuple);
+    }
+
+    Map<Integer, Long> takeRaised() {
+        Map<Integer, Long> taken = new TreeMap<>(raised);
+        raised.clear();
+        return taken;
     }
 
     void noteRestart(int point, long tuple) {

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -47,6 +48,7 @@ final class Outputs {
     private final Map<Integer, SlotOwners> owners = new HashMap<>();
 
     private final LostOutputs lost = new LostOutputs();
+    private final DoubtfulStops doubts;
     private final OpenLines lines = new OpenLines();
     /** The points of parts from before a start. */
     private final Set<Integer> inherited = new HashSet<>();
@@ -56,6 +58,8 @@ final class Outputs {
 
     /** Whether that override has been seen, and is not just presumed. */
     private boolean knowsOfAWriter;
+
+    private final boolean foundNoRecords;
 
     /** The file's records by name, and the points whose records are out of date. */
     private final Map<String, WrittenOutputs.Output> records = new TreeMap<>();
@@ -78,9 +82,11 @@ final class Outputs {
         this.equipment = equipment;
         WrittenOutputs stored = store.readOutputs();
         signals = new Signals(equipment, stored, wallUs);
+        doubts = new DoubtfulStops(wallUs);
         reports = new OutputReports(equipment);
         file = new OutputFile(store, this::contents, onSaved);
         adopting = stored.getAdopting();
+        foundNoRecords = stored.getByPointCount() == 0;
         Map<String, WrittenOutputs.Output> found = new HashMap<>();
         logged.stream()
                 .filter(KnownOutput::hasValue)
@@ -94,6 +100,7 @@ final class Outputs {
             Actuator output = record != null && applies ? OutputRecords.restored(record) : Actuator.UNKNOWN;
             if (record != null && applies) {
                 owners.put(point, OutputRecords.owners(record));
+                doubts.restore(point, record);
             }
             adopting |= record != null && !applies && record.getOverridden();
             put(
@@ -142,10 +149,12 @@ final class Outputs {
         return lost;
     }
 
-    /** Takes the lost outputs that an interlock forbids out of line, each with the later lines of its part, and puts the others back. */
+    /** Takes the lost outputs that an interlock forbids, or that are left stopped, out of line, each with the later lines of its part, and puts the others back. */
     void withhold(Predicate<Integer> isForbidden) {
         Set<Integer> withheld = new TreeSet<>();
-        for (int point : lost.points().stream().filter(isForbidden).toList()) {
+        for (int point : lost.points().stream()
+                .filter(isForbidden.or(each -> at(each).isPresumed()))
+                .toList()) {
             lost.points().stream()
                     .filter(other -> other == point
                             || (wantedPart(point) > 0
@@ -225,11 +234,17 @@ final class Outputs {
             if (differs || isUnacknowledged.test(command)) {
                 open.add(point);
             }
-            if (at(point).state() instanceof Owed) {
+            if (at(point).state() instanceof Owed
+                    || (at(point).isPresumed() && (differs || isUnacknowledged.test(command)))) {
                 lost.add(point);
             }
             if (isUnacknowledged.test(command)) {
                 inherited.add(point);
+            }
+        });
+        all.forEach((point, output) -> {
+            if (!output.owesAStart(equipment.point(point)) && doubts.takeUnverified(point)) {
+                store(point);
             }
         });
         adopting = false;
@@ -281,10 +296,22 @@ final class Outputs {
         change(point, output -> Objects.equals(output.wanted(), command) ? output : output.want(command));
     }
 
+    /** A lease has named the points that are in an interlock. */
+    void noteInterlocked(List<Integer> points) {
+        lost.noteInterlocked(points);
+        lost.takeRaised().forEach((point, tuple) -> {
+            if (unsettled.containsKey(point) && wantedTuple(point) == tuple && lost.isUnjudged(point, tuple)) {
+                uncover(point, at(point).wanted(), true);
+            }
+        });
+    }
+
     /** A timed hold has run out. If the output had lost it, there is nothing to end, and the command under it is a lost one too. */
-    void uncover(int point, @Nullable Command under) {
-        if (under != null && !under.isStop() && lost.isUnjudged(point, under.tuple())) {
+    void uncover(int point, @Nullable Command under, boolean raises) {
+        if (under != null && raises && lost.isUnjudged(point, under.tuple())) {
             lost.noteWithheld(point, under.tuple());
+        } else if (under != null && raises) {
+            lost.noteRaised(point, under.tuple());
         }
         Actuator.Stood stood = at(point).stood();
         boolean isUnwritten = at(point).inDoubt().isEmpty()
@@ -325,6 +352,31 @@ final class Outputs {
                 .filter(point ->
                         Optional.ofNullable(at(point).wanted()).filter(which).isPresent())
                 .toList());
+    }
+
+    /** True if the write that is due has to wait until the disk knows of it. */
+    boolean announceStart(int point, Command command) {
+        if (command.endsHold() || !at(point).owesAStart(equipment.point(point)) || !doubts.announce(point)) {
+            return false;
+        }
+        store(point);
+        return true;
+    }
+
+    /** No write of the value has reached the register. */
+    void neverArrived(int point, Value value) {
+        doubts.withdraw(point);
+        change(point, output -> output.cleared(value));
+    }
+
+    /** An output that was left stopped is Rouse's again once a stop that no hold gave stands there. */
+    void adoptStops(BiPredicate<Integer, Command> isBase) {
+        for (int point : doubts.leftStopped()) {
+            Command wanted = at(point).wanted();
+            if (wanted != null && standsAsWanted(point) && isBase.test(point, wanted)) {
+                dispelDoubt(point);
+            }
+        }
     }
 
     /** The lines that are owed now need not wait for the disk. */
@@ -376,7 +428,11 @@ final class Outputs {
                             && at(reading.getKey()).state() instanceof Owed;
                 }
                 isExplained &= at(reading.getKey()).explains(point, seen);
+                if (!Command.of(seen.value()).isStop() && !seen.value().equals(Equipment.NOT_A_NUMBER)) {
+                    dispelDoubt(reading.getKey());
+                }
                 change(reading.getKey(), output -> output.saw(point, seen));
+                leaveStoppedIfInDoubt(reading.getKey(), seen);
             }
         }
         takeBackWhatIsVacant();
@@ -444,6 +500,13 @@ final class Outputs {
         file.touch();
     }
 
+    /** This gateway has had the equipment before. If it has no records, any start that it owes may have been made. */
+    void doubtStartsIfUnrecorded() {
+        if (foundNoRecords) {
+            all.keySet().stream().filter(point -> at(point).stood() != null).forEach(doubts::noteUnverified);
+        }
+    }
+
     /** Whether a vote would be about equipment that is not yet as its bag says. */
     boolean isBusy() {
         return !unsettled.isEmpty() || !lines.isEmpty();
@@ -456,7 +519,9 @@ final class Outputs {
 
     /** Whether nothing may be written. An output that is only outranked holds up its own line, and no end of a hold. */
     boolean isTakenOver() {
-        return signals.isLocal() || overrides().findAny().isPresent();
+        return signals.isLocal()
+                || overrides().findAny().isPresent()
+                || !doubts.leftStopped().isEmpty();
     }
 
     /** Whether there are overrides, and all of them are only presumed. */
@@ -472,12 +537,16 @@ final class Outputs {
         if (signals.isLocal()) {
             return Optional.of("it is under local control");
         }
-        return reports.otherWriter().or(() -> overrides().findFirst().map(point -> {
-            Command wanted = at(point).wanted();
-            return equipment.nameOf(point) + " is "
-                    + ((Changed) at(point).state()).reading()
-                    + (wanted == null ? "" : ", and is commanded to " + wanted.value());
-        }));
+        return reports.otherWriter()
+                .or(() -> overrides().findFirst().map(point -> {
+                    Command wanted = at(point).wanted();
+                    return equipment.nameOf(point) + " is "
+                            + ((Changed) at(point).state()).reading()
+                            + (wanted == null ? "" : ", and is commanded to " + wanted.value());
+                }))
+                .or(() -> doubts.leftStopped().stream()
+                        .findFirst()
+                        .map(point -> equipment.nameOf(point) + " may have been stopped by somebody else"));
     }
 
     Optional<String> refusal() {
@@ -515,6 +584,29 @@ final class Outputs {
         return signals.isLocal() && !hasOtherWriter(point) ? Equipment.NOT_A_NUMBER : reports.standing(point);
     }
 
+    private void leaveStoppedIfInDoubt(int point, Actuator.Seen seen) {
+        Command wanted = at(point).wanted();
+        if (wanted == null || !Command.of(seen.value()).isStop()) {
+            return;
+        }
+        if (doubts.isLongUnverified(point) && at(point).owesAStart(equipment.point(point))) {
+            put(point, Actuator.presumedStopped(wanted, seen.value(), seen.request()));
+        }
+        if (doubts.takeUnverified(point)) {
+            store(point);
+        }
+        if (at(point).isPresumed() && isOverridden(point) && !doubts.isLeftStopped(point)) {
+            doubts.leaveStopped(point);
+            store(point);
+        }
+    }
+
+    private void dispelDoubt(int point) {
+        if (doubts.dispel(point)) {
+            store(point);
+        }
+    }
+
     private void sawSlots(int point, Port.OutputReport report) {
         int wantedRank = rank(point, at(point).wanted());
         boolean wasTaken = foreignRanks(point).contains(wantedRank);
@@ -527,8 +619,7 @@ final class Outputs {
             known = null;
         }
         if (!covered.equals(covered(point))) {
-            unstored.add(point);
-            touch();
+            store(point);
         }
         if (wasTaken && !foreignRanks(point).contains(wantedRank)) {
             takeBack(List.of(point));
@@ -619,6 +710,7 @@ final class Outputs {
 
     private void takeBack(List<Integer> points) {
         hasLostCommands |= !points.isEmpty();
+        points.forEach(this::dispelDoubt);
         points.forEach(point -> lost.noteRestart(point, wantedTuple(point)));
         points.forEach(point -> put(point, at(point).takeBack(equipment.point(point))));
         points.stream().filter(unsettled::containsKey).forEach(lost::add);
@@ -646,8 +738,15 @@ final class Outputs {
     }
 
     private void put(int point, Actuator output) {
-        if (!output.equals(all.put(point, output))) {
+        Command wanted = output.wanted();
+        if (doubts.isLeftStopped(point) && output.state() instanceof Owed && wanted != null && !wanted.isStop()) {
+            put(point, Actuator.presumedStopped(wanted, lastReadings.getOrDefault(point, Equipment.NOT_A_NUMBER), 0));
+            lost.add(point);
+        } else if (!output.equals(all.put(point, output))) {
             unsettled.compute(point, (same, before) -> output.state() instanceof Actuator.Standing ? null : output);
+            if (!(output.state() instanceof Owed)) {
+                doubts.withdraw(point);
+            }
             if (output.wanted() == null
                     || output.state() instanceof Actuator.Standing
                     || output.state() instanceof Actuator.Taken) {
@@ -658,9 +757,13 @@ final class Outputs {
             } else if (lost.wasWithheld(point, wantedTuple(point))) {
                 lost.add(point);
             }
-            unstored.add(point);
-            touch();
+            store(point);
         }
+    }
+
+    private void store(int point) {
+        unstored.add(point);
+        touch();
     }
 
     private void touch() {
@@ -672,6 +775,7 @@ final class Outputs {
         for (int point : unstored) {
             records.compute(equipment.nameOf(point), (same, before) -> OutputRecords.stored(
                             equipment.point(point), at(point), covered(point), hasOtherWriter(point))
+                    .map(record -> doubts.addedTo(point, record))
                     .orElse(null));
         }
         unstored.clear();

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.BoardCondition;
@@ -73,6 +72,9 @@ final class WiredDevice {
     private final TreeMap<Long, Asked> asked = new TreeMap<>();
     private final SensorFeed sensors;
     private long nonce;
+    /** A hand-back waits for a reading after this request, so it cannot outlast a silence that has just begun. */
+    private @Nullable Long handBackAfter;
+
     private long complainUs = Long.MIN_VALUE;
     private Loop.@Nullable Timer holdTimer;
 
@@ -131,6 +133,9 @@ final class WiredDevice {
     }
 
     void boot(Member member) {
+        if (!member.getMoved()) {
+            outputs.doubtStartsIfUnrecorded();
+        }
         if (memory.installed() == null) {
             journal.note(new Change.Installed(board.provisioning().flashDigest()));
         }
@@ -177,11 +182,9 @@ final class WiredDevice {
             }
             if (item.hasLease()) {
                 lease.granted(item.getLease());
-                outputs.lost()
-                        .noteInterlocked(outputs.points().stream()
-                                .filter(point ->
-                                        item.getLease().getInterlockedList().contains(equipment.nameOf(point)))
-                                .toList());
+                outputs.noteInterlocked(outputs.points().stream()
+                        .filter(point -> item.getLease().getInterlockedList().contains(equipment.nameOf(point)))
+                        .toList());
             } else if (!memory.isBlank()) {
                 obey(item);
             } else if (item.hasWelcome() && item.getWelcome().getNonce() == nonce) {
@@ -218,7 +221,10 @@ final class WiredDevice {
                 voter.release(item.getRelease());
             }
             case LOGGED -> logged(item.getLogged());
-            case HAND_BACK -> handBack();
+            case HAND_BACK -> {
+                handBackAfter = driver.requestsBegun();
+                handBackOnceRead();
+            }
             default -> {}
         }
     }
@@ -286,6 +292,7 @@ final class WiredDevice {
             sensors.skipAFlood();
         }
         sensors.surveyed(round, driver.answers());
+        handBackOnceRead();
         if (driver.answers()) {
             asked.values()
                     .removeIf(part ->
@@ -352,20 +359,28 @@ final class WiredDevice {
                 && ops.stream().allMatch(op -> op.writes() ? onlyStops(op) : outputs.standsAsWanted(op.point()));
     }
 
-    /** The end of a hold would start what was found stopped. */
     private boolean onlyStops(Op op) {
-        ReadbackCheck readbackCheck = equipment.point(op.point()).readbackCheck();
-        Predicate<Value> isStop =
-                value -> Actuator.Command.of(readbackCheck.target(value, 0)).isStop();
-        if (op instanceof Op.Hold hold) {
-            return isStop.test(hold.value())
-                    && (driver.reading(op.point())
-                                    .map(Actuator.Command::of)
-                                    .filter(Actuator.Command::isStop)
-                                    .isEmpty()
-                            || outputs.standsAsWanted(op.point()));
+        Value value = commandOf(op);
+        return value != null
+                && Actuator.Command.of(
+                                equipment.point(op.point()).readbackCheck().target(value, 0))
+                        .isStop();
+    }
+
+    private static @Nullable Value commandOf(Op op) {
+        return op instanceof Op.Put put ? put.value() : op instanceof Op.Hold hold ? hold.value() : null;
+    }
+
+    private boolean isBase(int point, Actuator.Command command) {
+        StoredTuple top = memory.output(point);
+        return top != null && top.id() == command.tuple() && memory.holds().highest(point) == null;
+    }
+
+    private void handBackOnceRead() {
+        if (handBackAfter != null && (driver.isSilent() || driver.lookAt(List.of(), handBackAfter))) {
+            handBackAfter = null;
+            handBack();
         }
-        return op instanceof Op.Put put && put.value() != null && isStop.test(put.value());
     }
 
     private void handBack() {
@@ -438,7 +453,7 @@ final class WiredDevice {
     }
 
     private boolean cannotBeCarriedOut(Op op) {
-        Value value = op instanceof Op.Put put ? put.value() : op instanceof Op.Hold hold ? hold.value() : null;
+        Value value = commandOf(op);
         if (value != null && !equipment.point(op.point()).readbackCheck().isMeaningful(value)) {
             return true;
         }
@@ -462,6 +477,7 @@ final class WiredDevice {
     private void turn(Runnable work) {
         work.run();
         if (!memory.isBlank() && driver.answers()) {
+            outputs.adoptStops(this::isBase);
             sensors.tick();
         }
         heedInterlocks();

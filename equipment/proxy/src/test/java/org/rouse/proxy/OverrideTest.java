@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.knownbugs.KnownBug;
+import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.Vote;
 import org.rouse.messages.proto.WrittenOutputs;
@@ -113,13 +114,106 @@ class OverrideTest {
     }
 
     @Test
-    @KnownBug(name = "late-first-join-is-an-override", failsWith = "the vote on a safety hold")
     void aFanThatIsFoundStoppedWithNoRecordTakesASafetyHoldAtZero() {
         joinWithNoRecordAt(0);
 
         assertThat(rig.vote(rig.prepareForSafety(hold(SPEED, 0, 0))))
                 .as("the vote on a safety hold")
                 .isEqualTo(Vote.Answer.OK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void theEndOfASafetyHoldStartsNoFanThatWasFoundStopped(boolean afterAnUnsavedStart, boolean restarts) {
+        if (afterAnUnsavedStart) {
+            stopAfterAnUnsavedStart();
+        } else {
+            joinWithNoRecordAt(0);
+            rig.registers[RUN] = 0;
+        }
+        long stop = performForSafety(hold(SPEED, 0, 8_000));
+        assertThat(rig.isApplied(stop)).isTrue();
+        rig.writes.remove("speed 0");
+        if (restarts) {
+            rig.restart();
+        }
+        rig.pass(20_000);
+        assertStopped();
+        assertThat(rig.isApplied(performForSafety(hold(SPEED, 0, 5_000)))).isTrue();
+        rig.writes.remove("speed 0");
+        rig.pass(10_000);
+        assertStopped();
+
+        rig.handBack();
+        rig.pass(2_000);
+        assertThat(rig.registers[SPEED]).isEqualTo(80);
+        assertThat(rig.member.getOverridden()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSafetyStopDropsAStartThatIsInDoubt(boolean restartsAgain) {
+        long start = stopAfterAnUnsavedStart();
+        if (restartsAgain) {
+            rig.restart();
+            rig.pass(3_000);
+        }
+        assertThat(rig.isApplied(start)).isFalse();
+
+        assertThat(rig.isApplied(performForSafety(put(SPEED, 0)))).isTrue();
+        assertThat(rig.acknowledgement(start).getBegan().getDropped()).isTrue();
+        assertThat(rig.writes).doesNotContain("speed 80");
+        assertThat(rig.member.getOverridden()).isFalse();
+    }
+
+    @Test
+    void aHandBackMakesAStartThatIsInDoubt() {
+        long start = stopAfterAnUnsavedStart();
+        rig.handBack();
+        rig.pass(2_000);
+
+        assertThat(rig.writes).containsExactly("speed 80");
+        assertThat(rig.isApplied(start)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStartThatIsKnownNotToHaveArrivedIsMadeAfterARestart(boolean wasRefused) {
+        rig.perform(put(SPEED, 0));
+        long start = rig.prepare(put(SPEED, 80));
+        rig.refusesWrites = true;
+        rig.answers = wasRefused;
+        rig.commit(start);
+        rig.pass(3_000);
+        rig.kill();
+        rig.pass(60_000);
+        rig.restart();
+        rig.refusesWrites = false;
+        rig.answers = true;
+        rig.pass(3_000);
+
+        assertThat(rig.registers[SPEED]).isEqualTo(80);
+        assertThat(rig.isApplied(start)).isTrue();
+    }
+
+    private long stopAfterAnUnsavedStart() {
+        rig.perform(put(SPEED, 0));
+        rig.afterWrite = rig::kill;
+        long start = rig.perform(put(SPEED, 80));
+        rig.afterWrite = () -> {};
+        stopAtThePanel();
+        rig.pass(25_000);
+        rig.restart();
+        rig.pass(5_000);
+        return start;
+    }
+
+    private long performForSafety(DeviceOp op) {
+        long part = rig.prepareForSafety(op);
+        assertThat(rig.vote(part)).isEqualTo(Vote.Answer.OK);
+        rig.commit(part);
+        rig.pass(2_000);
+        return part;
     }
 
     private void joinWithNoRecordAt(int speed) {
@@ -166,14 +260,24 @@ class OverrideTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @KnownBug(name = "unsaved-write-restarts-a-stopped-fan", failsWith = "the writes to a stopped fan")
     void aStopIsNotUndoneByAGatewayWhoseDiskLacksTheAcceptedWrite(boolean losesItsFiles) {
+        assertStoppedAfterAnOutage(losesItsFiles, losesItsFiles ? 0 : 25_000);
+    }
+
+    @Test
+    @KnownBug(name = "unsaved-write-restarts-a-stopped-fan", failsWith = "the writes to a stopped fan")
+    void aStopIsNotUndoneByAGatewayThatLacksTheAcceptedWriteAndIsBackAtOnce() {
+        assertStoppedAfterAnOutage(false, 0);
+    }
+
+    private void assertStoppedAfterAnOutage(boolean losesItsFiles, int lastsMs) {
         rig.perform(put(SPEED, 0));
         rig.afterWrite = rig::kill;
         rig.perform(put(SPEED, 80));
         assertThat(rig.registers[SPEED]).isEqualTo(80);
         rig.afterWrite = () -> {};
         stopAtThePanel();
+        rig.pass(lastsMs);
         if (losesItsFiles) {
             rig.outputs = WrittenOutputs.getDefaultInstance();
             rig.restartWithBlankFlash();

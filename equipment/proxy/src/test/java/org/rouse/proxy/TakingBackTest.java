@@ -153,6 +153,21 @@ class TakingBackTest {
     }
 
     @Test
+    void aHandBackAsTheDriveFallsSilentUndoesNoLaterStop() {
+        runWith(Signal.NONE, Value.of(0));
+        rig.registers[SPEED] = 33;
+        rig.pass(2_000);
+        rig.answers = false;
+        rig.handBack();
+        rig.pass(60_000);
+        rig.registers[RUN] = 0;
+        rig.answers = true;
+        rig.pass(5_000);
+
+        assertThat(rig.writes).isEmpty();
+    }
+
+    @Test
     void aHandBackOfASilentDriveIsNotKeptForItsReturn() {
         runWith(Signal.NONE, Value.of(0));
         rig.registers[RUN] = 0;
@@ -184,6 +199,17 @@ class TakingBackTest {
         runWith(Signal.UPTIME, Value.of(65_000));
         rig.kill();
         rig.pass(600_000);
+        stopWhileTheGatewayIsDown(65_600 - 65_536);
+
+        assertThat(rig.writes).as("the writes to a stopped fan").isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = "unread-wrap-restarts-a-stopped-fan", failsWith = "the writes to a stopped fan")
+    void anUptimeInHalfSecondsThatRunsOverWhileTheGatewayIsDownIsNoRestart() {
+        runWith(Signal.UPTIME, Value.of(65_000));
+        rig.kill();
+        rig.pass(300_000);
         stopWhileTheGatewayIsDown(65_600 - 65_536);
 
         assertThat(rig.writes).as("the writes to a stopped fan").isEmpty();

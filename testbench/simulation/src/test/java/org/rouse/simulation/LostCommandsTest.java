@@ -44,7 +44,8 @@ class LostCommandsTest {
         PENDING,
         HOLD_RUNS_OUT,
         FAILOVER,
-        GATEWAY_RESTART
+        GATEWAY_RESTART,
+        LONG_GATEWAY_OUTAGE
     }
 
     @ParameterizedTest
@@ -100,13 +101,20 @@ class LostCommandsTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"NONE", "WRITE_ONLY", "FAILOVER", "GATEWAY_RESTART"})
+    @EnumSource(names = {"NONE", "WRITE_ONLY", "FAILOVER", "GATEWAY_RESTART", "LONG_GATEWAY_OUTAGE"})
     void aPumpThatWasHeldOffThroughThePowerCutWaitsForItsValve(Twist twist) {
         OperatedCampus site = afterAPowerCut(twist, 20, "hold b1/pump (\"percent\", 0) for 10s");
         assertThat(pump.holding(1)).as("the pump while its valve is away").isZero();
 
         valve.answers = true;
         site.pass(10);
+        assertThat(pump.holding(1)).isEqualTo(80);
+    }
+
+    @Test
+    void aBoostEndsAfterAGatewaysOutageThoughTheValveIsSilent() {
+        afterAPowerCut(Twist.LONG_GATEWAY_OUTAGE, 30, "hold b1/pump (\"percent\", 90) for 30s");
+
         assertThat(pump.holding(1)).isEqualTo(80);
     }
 
@@ -193,14 +201,16 @@ class LostCommandsTest {
 
         pump.afterWrite = () -> {};
         pump.writes.clear();
-        restart(pump);
+        if (twist != Twist.LONG_GATEWAY_OUTAGE || earlierLines.length == 0) {
+            restart(pump);
+        }
         restart(valve);
         pump.answers = true;
         valve.answers = false;
-        if (twist == Twist.GATEWAY_RESTART) {
+        if (twist == Twist.GATEWAY_RESTART || twist == Twist.LONG_GATEWAY_OUTAGE) {
             site.pass(3);
             site.campus.fault(Target.GATEWAY, "b1/east", Action.KILL, true);
-            site.pass(1);
+            site.pass(twist == Twist.GATEWAY_RESTART ? 1 : 12);
             site.campus.fault(Target.GATEWAY, "b1/east", Action.KILL, false);
         }
         for (String node : twist == Twist.FAILOVER ? Workshop.COORDINATORS : List.<String>of()) {

@@ -2,6 +2,7 @@ package org.rouse.coordinator.plans;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,15 +64,13 @@ final class DrivenOutputs {
         }
     }
 
-    /** After all devices are checked. One that arrives at a gateway as another with the same output registers leaves may be that one at a new address. */
+    /** After all devices are checked. One that arrives as another with any of its output registers leaves may be that one at a new address. */
     void checkNoHeirIsInDoubt() {
         for (DeviceSpec device : newcomers) {
             boolean writesAtItsJoin = device.getPointsList().stream()
                     .anyMatch(point -> point.getRole() == PointSpec.Role.ACTUATOR && point.hasInitial());
             for (DeviceSpec leaver : leavers.values()) {
-                if (writesAtItsJoin
-                        && leaver.getCell().equals(device.getCell())
-                        && registers(leaver).equals(registers(device))) {
+                if (writesAtItsJoin && !Collections.disjoint(registers(leaver), registers(device))) {
                     String text = device.getName() + " may be " + leaver.getName()
                             + " under a new name and address, and would be written its initial values; if it is, change the name"
                             + " and the address in separate edits, and if not, remove " + leaver.getName() + " first";

@@ -78,6 +78,7 @@ public final class Leases implements Cells.Listener {
         return member.toBuilder()
                 .setLeased(true)
                 .setNeverJoined(state.nonce() == 0 && !state.mayDiffer())
+                .setMoved(!leased.getGateway().isEmpty() && !leased.getGateway().equals(device.getCell()))
                 .setApplied(leased.getApplied())
                 .setAppliedIn(leased.getAppliedIn())
                 .setOutputsIn(leased.getOutputsIn())

@@ -71,11 +71,27 @@ class ModbusLimitsTest {
         assertThat(fan.alarms()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"b/other, ''", "b/gw, 'b/supply,mode,actuator,number,,,holding 40'"})
+    void aRenameWithANewAddressIsRefusedWhateverElseChanges(String gateway, String newRow) {
+        FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT16, 1);
+        fan.editSite(text -> text.replace("tolerance", "initial").replace("high-first,", "high-first,0"));
+        fan.apply(80);
+
+        assertThatThrownBy(() -> fan.editSite(text -> text.replace("b/fan", "b/supply")
+                        .replace("b/gw,,,fan", gateway + ",,,fan:503")
+                        .replace("gateway\nb/gw", "gateway\nb/other\nb/gw")
+                        .replace("first,0", "first,0\n" + newRow)))
+                .hasMessageContaining("in separate edits");
+    }
+
     @Test
     void aNewFanThatIsGivenAnotherGatewayBeforeItHasJoinedIsWrittenItsInitialValue() {
         FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT16, 1);
         fan.apply(20);
+        fan.editSite(text -> text.replace("speed,actuator", "speed,sensor"));
         fan.editSite(text -> text.replace("b/fan", "b/new")
+                .replace("speed,sensor", "speed,actuator")
                 .replace("modbus_host\n", "modbus_host,modbus_unit\n")
                 .replace("b/gw,,,fan", "b/wrong,,,fan,2")
                 .replace("gateway\nb/gw", "gateway\nb/wrong\nb/gw")
