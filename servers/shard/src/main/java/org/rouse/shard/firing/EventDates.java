@@ -65,11 +65,15 @@ final class EventDates {
         }
     }
 
-    /** A device numbers its samples in the order in which it took them. */
-    long earliestUs(String bag, Entry event) {
+    /** What this leader saw for itself, which no outage has blurred. A device numbers its samples in the order in which it took them. */
+    long seenUs(String bag, Entry event) {
         NavigableMap<Long, Dated> dates = byPlace.get(bag);
         Map.Entry<Long, Dated> seen = dates == null ? null : dates.floorEntry(QueuedTuples.place(event.id()));
-        long earliestUs = Math.max(seen == null ? UNKNOWN_US : seen.getValue().atUs, byItsExpiryUs(bag, event));
+        return seen == null ? UNKNOWN_US : seen.getValue().atUs;
+    }
+
+    long earliestUs(String bag, Entry event) {
+        long earliestUs = Math.max(seenUs(bag, event), byItsExpiryUs(bag, event));
         for (EventDate date : logged()) {
             if (date.getBag().equals(bag) && QueuedTuples.place(date.getId()) <= place(event)) {
                 earliestUs = Math.max(earliestUs, date.getSteadyUs());

@@ -171,10 +171,14 @@ final class HeldMatches {
         if (wait == null) {
             return told.build();
         }
-        return told.setSinceSteadyUs(wait.events.stream()
-                        .mapToLong(event -> dates.earliestUs(event.bag(), event.entry()))
-                        .reduce(told.hasSinceSteadyUs() ? told.getSinceSteadyUs() : wait.sinceUs, Math::max))
-                .build();
+        long sinceUs = wait.events.stream()
+                .mapToLong(event -> dates.earliestUs(event.bag(), event.entry()))
+                .reduce(told.hasSinceSteadyUs() ? told.getSinceSteadyUs() : wait.sinceUs, Math::max);
+        // Only the events before it have waited through an outage.
+        if (Lists.any(wait.events, event -> dates.seenUs(event.bag(), event.entry()) >= sinceUs)) {
+            told.clearCrossedOutage();
+        }
+        return told.setSinceSteadyUs(sinceUs).build();
     }
 
     /** The match that stands needs a firing. Its beginning counts only if it is not waiting already. */

@@ -58,6 +58,27 @@ class OldWorkTest {
         assertThat(played.moves(gas)).doesNotContain(1L).endsWith(2L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"a/gas, false, 12", "b/gas, false, 12", "b/gas, false, 30", "b/gas, true, 30"})
+    void aPressThatWaitedThroughAnOutageMakesALaterOneNoOlder(String gas, boolean expires, int outageS) {
+        Stage stage = (expires
+                        ? kitchen(gas).eventLasting("a/button", 120)
+                        : kitchen(gas).eventForGood("a/button"))
+                .rules(lines(
+                        "rule cook; when; get a/button ('v', ?x); rd a/notes (?x); do; put " + gas + " ('v', ?x); end"))
+                .sample(8_000, "a/button", 1, "")
+                .request(50_000, "two", NORMAL, lines("put a/notes (2)"))
+                .sample(55_000, "a/button", 2, "")
+                .sample(60_000, "a/button", 3, "")
+                .request(62_000, "again", SAFETY, lines("put " + gas + " ('v', 0)"))
+                .request(65_000, "three", NORMAL, lines("put a/notes (3)"));
+        for (int node = 1; node <= 3; node++) {
+            stage.fault("at: " + outageS + "s, do: kill, target: coordinator " + node + ", for: 2s");
+        }
+
+        assertThat(stage.play(80).moves(gas)).containsExactly(0L, 2L, 0L);
+    }
+
     /** Each coordinator gets some of the requests. */
     @ParameterizedTest
     @ValueSource(strings = {"a/gas", "b/gas"})
