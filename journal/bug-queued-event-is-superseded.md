@@ -16,3 +16,9 @@ Comparing them with the command's time was passed over, since a rule's home does
 The log dated only the events that expire. A new leader took any other for as old as its queue, and superseded it. A logged wait now holds the dates of its foremost 64 events, from cluster version 5.
 One behind those counts as no newer than the last of them, which is the safe side. Logging every date would make each firing's entry grow with its queue.
 `anEventThatNeverExpiresKeepsItsDateThroughAFailover` failed before.
+
+## Long after an outage
+
+The independent check, on an overloaded cluster, had presses superseded by a put in another building that was up to 6 s older. That was three minutes after a power cut.
+A queue that had never emptied since an outage still counted as having crossed it, with every later event. Each date now says for itself whether it has.
+`anEventFromAfterAnOutageCountsFromItsOwnDateThoughItsQueueIsOlder` failed before. The record fits this cause, but that run was not repeated.

@@ -65,17 +65,23 @@ final class EventDates {
         }
     }
 
-    /** What this leader saw for itself, which no outage has blurred. A device numbers its samples in the order in which it took them. */
+    /** By the dates that no outage has blurred. A device numbers its samples in the order in which it took them. */
     long seenUs(String bag, Entry event) {
         NavigableMap<Long, Dated> dates = byPlace.get(bag);
         Map.Entry<Long, Dated> seen = dates == null ? null : dates.floorEntry(QueuedTuples.place(event.id()));
-        return seen == null ? UNKNOWN_US : seen.getValue().atUs;
+        return Math.max(seen == null ? UNKNOWN_US : seen.getValue().atUs, loggedUs(bag, event, false));
     }
 
     long earliestUs(String bag, Entry event) {
-        long earliestUs = Math.max(seenUs(bag, event), byItsExpiryUs(bag, event));
+        return Math.max(seenUs(bag, event), Math.max(loggedUs(bag, event, true), byItsExpiryUs(bag, event)));
+    }
+
+    private long loggedUs(String bag, Entry event, boolean crossedOutage) {
+        long earliestUs = UNKNOWN_US;
         for (EventDate date : logged()) {
-            if (date.getBag().equals(bag) && QueuedTuples.place(date.getId()) <= place(event)) {
+            if (date.getBag().equals(bag)
+                    && date.getCrossedOutage() == crossedOutage
+                    && QueuedTuples.place(date.getId()) <= place(event)) {
                 earliestUs = Math.max(earliestUs, date.getSteadyUs());
             }
         }

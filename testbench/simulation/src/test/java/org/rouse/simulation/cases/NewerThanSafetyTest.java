@@ -82,6 +82,28 @@ class NewerThanSafetyTest {
         assertThat(stage.play(100).moves("b/gas")).doesNotContain(1L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEventFromAfterAnOutageCountsFromItsOwnDateThoughItsQueueIsOlder(boolean failsOver) {
+        Stage stage = kitchen("b/gas")
+                .eventForGood("a/button")
+                .rules(lines(
+                        "rule cook; when; get a/button ('v', ?x); do; rd a/notes (?n); put b/gas ('v', ?x + ?n); end"))
+                .sample(25_000, "a/button", 1, "")
+                .sample(45_000, "a/button", 2, "")
+                .request(48_000, "again", SAFETY, lines("put b/gas ('v', 0)"))
+                .sample(48_600, "a/button", 3, "")
+                .request(70_000, "light", NORMAL, lines("put a/notes (0)"));
+        for (int node = 1; node <= 3; node++) {
+            stage.fault("at: 30s, do: kill, target: coordinator " + node + ", for: 5s");
+        }
+        if (failsOver) {
+            stage.fault("at: 56s, do: kill, target: leader a, for: 5s");
+        }
+
+        assertThat(stage.play(110).moves("b/gas")).doesNotContain(1L, 2L).endsWith(3L);
+    }
+
     private Stage lastingEvents(String gas) {
         return kitchen(gas)
                 .eventForGood("a/button")
