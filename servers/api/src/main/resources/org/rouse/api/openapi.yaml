@@ -1380,7 +1380,7 @@ components:
         person: {type: boolean, readOnly: true, description: It is a session of somebody who has signed in.}
         owner: {type: string, readOnly: true, description: The owner of its holds.}
         safety: {type: boolean, default: false}
-        safety_zones: {type: array, items: {type: string}, readOnly: true, description: "Where it may use the priority safety, in lower case. The empty name is everywhere."}
+        safety_zones: {type: array, items: {type: string}, nullable: true, readOnly: true, description: "Where it may use the priority safety, in lower case. The empty name is everywhere."}
         secret: {type: string, readOnly: true}
     Tokens:
       type: object
