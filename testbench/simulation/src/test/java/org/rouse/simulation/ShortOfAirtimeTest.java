@@ -43,6 +43,19 @@ class ShortOfAirtimeTest {
         assertServedWithin(30, play(slow, new RoughRecipe(RoughWorkload.ALL_AT_ONCE, 1, 26, 55, 0, seed)), 32);
     }
 
+    /** The bystander's button has more samples and votes by then than fit a frame. */
+    @ParameterizedTest
+    @ValueSource(longs = {6, 80})
+    void aButtonThatWasPressedThroughAnOutageLosesItsLocksInTime(long seed) {
+        Settings.Radio radio = new Settings.Radio(Duration.ZERO, Duration.ofMillis(50), 0.2, 0).contended(0.3);
+        Scenario scenario = new Conditions(true, radio)
+                .imposeOn(new RoughRecipe(RoughWorkload.OUTAGE, 1, 17, 200, 0, seed).generate());
+
+        assertThat(Verifier.verify(scenario, Simulation.run(scenario, Protocol.WAKE_AWARE))
+                        .violations())
+                .isEmpty();
+    }
+
     /** Some miss their briefs while the cell joins, and then say nothing at a call. */
     @Test
     void noDeviceOfADeepCellIsCalledForEverWithoutBeingAsked() {

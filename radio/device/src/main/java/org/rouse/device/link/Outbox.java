@@ -207,7 +207,7 @@ final class Outbox {
             all.add(manner);
         }
         List<Frame> frames = new ArrayList<>(1);
-        for (List<Uplink> share : DeviceLink.pack(all, board.payloadLimitBytes())) {
+        for (List<Uplink> share : pack(all, manner.asleep() && !votes.isEmpty() ? samples.size() : 0)) {
             starts.sealed(count);
             frames.add(link.seal(memory.incarnation(), count++, share, abbreviates));
         }
@@ -228,6 +228,23 @@ final class Outbox {
             }
             afterwards.accept(queuedUs);
         });
+    }
+
+    /**
+     * Leaves out the newest of so many leading samples, if the rest then fits one frame. Two frames in a row can ruin each other at a relay
+     * every time, and the first alone does not say that the device must be called for its outcomes.
+     */
+    private List<List<Uplink>> pack(List<Uplink> all, int samples) {
+        List<List<Uplink>> whole = DeviceLink.pack(all, board.payloadLimitBytes());
+        for (int kept = samples - 1; whole.size() > 1 && kept > 0; kept--) {
+            List<Uplink> fewer = new ArrayList<>(all);
+            fewer.subList(kept, samples).clear();
+            List<List<Uplink>> shares = DeviceLink.pack(fewer, board.payloadLimitBytes());
+            if (shares.size() == 1) {
+                return shares;
+            }
+        }
+        return whole;
     }
 
     /** Over relays a second copy costs far less than the polls that it saves. A crowd's would fill the channel. */

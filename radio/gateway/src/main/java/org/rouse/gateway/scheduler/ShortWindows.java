@@ -11,6 +11,9 @@ final class ShortWindows {
     /** A device that is not found in this time may be dead, and holds nobody up again until it has been heard. */
     private static final long CLEARS_FOR_US = 8_000_000;
 
+    /** A vote that waited for longer could miss its deadline, and its device would be blamed. */
+    private static final long STANDS_BACK_US = 1_000_000;
+
     private ShortWindows() {}
 
     static boolean isSoughtForSafety(Contact contact, long nowUs) {
@@ -24,8 +27,9 @@ final class ShortWindows {
     static void clearChannel(List<Contact> asked, long nowUs) {
         for (Contact sought : asked) {
             if (isSoughtForSafety(sought, nowUs)) {
-                asked.removeIf(
-                        other -> other.answerRequester.wantsVote() && other.answerRequester.rank() != Rank.SAFETY);
+                asked.removeIf(other -> other.answerRequester.wantsVote()
+                        && other.answerRequester.rank() != Rank.SAFETY
+                        && other.answerRequester.ageUs(nowUs) < STANDS_BACK_US);
                 return;
             }
         }
