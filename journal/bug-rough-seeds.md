@@ -18,4 +18,4 @@
 | A read of 45 or more far sensors in a cell | 8 | 72500049, for one |
 | A read of 20 to 26 restless far sensors, with hidden pairs; untraced | 2 | 72500134, 72500262 |
 | Over 100 far dampers whose frames collide | 2 | 72500209, 72500321 |
-| A far cell with hidden pairs after an outage; untraced | 2 | 72500022 passed before. 72500030 was late before, and now also has a lock of 31.2 s. |
+| A far cell with hidden pairs after an outage | 2 | 72500022 passed before. 72500030 had a lock of 31.2 s, and [is mended](bug-repeat-in-two-frames-keeps-a-lock.md). |

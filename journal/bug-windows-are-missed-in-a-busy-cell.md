@@ -41,7 +41,7 @@ At the peak, an alarm of 10 s on 45 dampers goes unserved with a wake period of 
 
 **Traced.** A period of 0.5 s has a window of 5 ms. The search rode in frames of about 100 bytes, whose last hop takes 5.4 ms, so it could never be heard.
 
-**Mended in part.** `ShortWindows`. While a `safety` rule seeks a device with a period under 2 s, three frames in four only seek, and other votes stand back for up to 8 s. A device that is not found holds nobody up again until it has been heard.
+**Mended in part.** `ShortWindows`. While a `safety` rule seeks a device with a period under 2 s, three frames in four only seek, and other votes stand back. They did so for up to 8 s, and [now do for a second](bug-dead-damper-stalls-its-cell.md). A device that is not found holds nobody up again until it has been heard.
 
 | alarm of 10 s, period of 1 s, 8 sites | served |
 |---|---|
