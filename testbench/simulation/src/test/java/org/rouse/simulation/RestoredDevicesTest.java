@@ -173,6 +173,15 @@ class RestoredDevicesTest {
     }
 
     @Test
+    void aBriefHoldThatARestoreDropsIsAFinding() {
+        var backup = shop.backUp();
+        shop.commit("hold b1/fan (\"speed\", 7) for 60s");
+        shop.restore(backup);
+
+        assertThat(shop.findings()).containsExactly("b1/fan HELD");
+    }
+
+    @Test
     void aBriefHoldThatAResumeWouldEndIsAFindingWhileItLasts() {
         shop.commit("hold b1/fan (\"speed\", 7) for 60s");
         shop.await(shop.repairs().pause(List.of("b1"), "ann", "a drill"));

@@ -61,7 +61,8 @@ final class RecoveryFacts {
         } else if (mending.getOrder().hasLoad()) {
             List<Op> held = new ArrayList<>(epoch.droppedHolds());
             state.roll().forEach(device -> device.holds().stream()
-                    .filter(hold -> ActuatorHolds.outlastsAJoin(hold, mending.getSteadyUs()))
+                    .filter(hold -> state.factVersion >= 5 || !ActuatorHolds.isBrief(hold))
+                    .filter(hold -> ActuatorHolds.endsUs(hold, mending.getSteadyUs()) > mending.getSteadyUs())
                     .map(Holding::getOp)
                     .forEach(held::add));
             load(state, mending.getOrder().getLoad(), mending.getSteadyUs());
