@@ -10,6 +10,8 @@
 
 **Fix.** `> 0`, `>= 1` and a range from 1 set no threshold. In a store bag's pattern they now make a name. On a device they are a mistake until the site says which it means, by `!= 0` or by a `unit`. A stored site only warns, and keeps the bug until it is edited. Taking them for names on a device too was passed over: a freezer's `?temp > 0` would open an alarm at each degree.
 
+**Cost.** A count in a store bag that is tested with `> 0` in its pattern now opens an alarm for each value, without a warning. In an independent test six values called people six times, and once on 0.4.0. `if ?count > 0` keeps them one alarm.
+
 **Still open.** A name under any other comparison, such as `?zone < 100`, or under an `if` on a store bag's number, passes for a measurement. Demanding a unit for every compared number would refuse most rules of 0.4.0 that show a reading.
 
 **Tests.** `SiteLoaderTest.aNumberInAnAlarmThatMayNameOrMeasureIsAMistakeUntilItHasAUnit`, `AlarmCauseTest.aBedThatIsKnownByANumberHasAnAlarmOfItsOwn`, and the case of this name. Its variant `threshold` is an expected failure.

@@ -6,6 +6,6 @@
 
 **Cause.** `unserved` replaces the `safety` alarms of the cell's rules, but took only the first routes of `silent`, `fault` and limit alarms.
 
-**Fix.** `WideRoutes` adds the routes of those `safety` alarms, and all second routes. An alarm has one time of escalation in the log, so it takes its own or else the shortest. A second route with a longer time is then called early.
+**Fix.** `WideRoutes` adds the routes of those `safety` alarms, and all second routes. The alarm escalates once for each of their times, and the log keeps the latest step. A first fix escalated only once, after the alarm's own time or else the shortest. An independent test showed that a `*` row with four hours then held back a fire rule's second route, which was due after seconds. It also called later routes early.
 
-**Tests.** The case of this name, and `AlarmCauseTest.aCellsAlarmReachesTheRoutesOfItsSafetyRulesAndEscalatesAsItsDevicesWould`.
+**Tests.** The case of this name, and `AlarmCauseTest.aCellsAlarmReachesTheRoutesOfItsSafetyRulesAndEscalatesAsItsDevicesWould` and `aCellsAlarmCallsEachSecondRouteAtItsOwnTime`.

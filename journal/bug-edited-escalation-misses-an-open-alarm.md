@@ -6,6 +6,6 @@
 
 **Cause.** The route's name was taken from the log.
 
-**Fix.** The log says that it has escalated, and the site in force says where to.
+**Fix.** The log says that it has escalated, and the site in force says where to. A webhook that has already told of the alarm tells of it again.
 
-**Tests.** The case of this name, and `AlarmCauseTest.anAlarmThatHasEscalatedFollowsAnEditOfItsSecondRoute`.
+**Tests.** The case of this name, and `AlarmCauseTest.anAlarmThatHasEscalatedFollowsAnEditOfItsSecondRoute` and `WebhookTest.anAlarmCallsAgainForEachRouteThatItEscalatesTo`.

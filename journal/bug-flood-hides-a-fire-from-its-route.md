@@ -8,4 +8,6 @@
 
 **Fix.** `safety` rules have room for 1,000 more, from cluster version 5. The extra alarm goes to the route of each rule with an `alarm` line. Those routes are then called for every alarm that finds no room.
 
+**Cost.** While the list is full, each alarm that finds no room calls the routes of all rules again. In an independent test, eight refused badges called the fire desk eight times.
+
 **Tests.** The case of this name, and `AlarmCauseTest.aFloodOfAlarmsKeepsNoRulesRouteFromBeingCalled`.

@@ -8,4 +8,8 @@
 
 **Fix.** It ends the readings that it contradicts, so the sensor raises `fault` and nothing commits on it. Believing it was passed over, since a replayed old frame or an echo of another program's command looks the same. Those now cause a `fault` until the next report, and the leak's own alarm waits for that report too.
 
-**Tests.** The case of this name, and `MqttPortTest.aMessageThatMayBeNewEndsOnlyTheReadingsThatItContradicts`.
+An independent test of the first fix still lost the leak if the device joined twice, so that two messages had the counter 0, or if a message under the same stamp also moved an actuator. Those now end the reading too.
+
+**Still open.** If a bridge's clock is set back to before its last report, and is then wrong, its messages are dropped and the old reading stands until its age is up. Ending the reading was not tried: a bridge that sends live reports before its backlog would raise `fault` for each sensor. The case's variant `set-back` is an expected failure.
+
+**Tests.** The case of this name, and `MqttPortTest.aMessageThatMayBeNewEndsOnlyTheReadingsThatItContradicts` and `aSecondMessageUnderOneStampEndsTheReadingThatItContradicts`.

@@ -6,7 +6,7 @@ from datetime import datetime, timezone
 
 from rig.case import CONTROL, until, verdict, within
 from rig.lab import Lab
-from rig.mqtt import BROKER, Client, start_broker
+from rig.mqtt import BROKER, Client, start_broker, subscriptions
 
 lab = Lab({
     "gateways.csv": "gateway\nh/gw\n",
@@ -25,8 +25,9 @@ for celsius, seconds in (4, 1), (12, 10), (13, 10), (5, 0):
     queued.append(report(celsius))
     time.sleep(seconds)
 if not CONTROL:
+    before = subscriptions("probes/fridge")
     lab.gateway()
-    until("the gateway", lambda: lab.log("gateway").count("connected to its broker") == 2 and lab.device("h/fridge")[0] == "silent")
+    until("the gateway", lambda: subscriptions("probes/fridge") > before and lab.device("h/fridge")[0] == "silent")
 for message in queued:
     bridge.publish("probes/fridge", message)
 until("the last report", lambda: lab.device("h/fridge") == ("ok", {"celsius": 5}))

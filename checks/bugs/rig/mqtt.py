@@ -3,12 +3,11 @@
 import json
 import socket
 import struct
-import subprocess
 import threading
 
 from ports import free_port
 
-from .case import installed, launch, until, write_files
+from .case import FOLDER, installed, launch, until, write_files
 from .wires import hang_up, listens
 
 PORT = free_port()
@@ -16,9 +15,15 @@ BROKER = f"mqtt://127.0.0.1:{PORT}"
 
 
 def start_broker():
-    write_files({"mosquitto.conf": f"listener {PORT} 127.0.0.1\nallow_anonymous true\nset_tcp_nodelay true\n"}, ".")
-    launch(installed("mosquitto"), "-c", "mosquitto.conf", stderr=subprocess.DEVNULL)
+    write_files({"mosquitto.conf": f"listener {PORT} 127.0.0.1\nallow_anonymous true\nset_tcp_nodelay true\nlog_type subscribe\n"}, ".")
+    with open(FOLDER / "broker.log", "a") as log:
+        launch(installed("mosquitto"), "-c", "mosquitto.conf", stderr=log)
     until("the broker", lambda: listens(PORT))
+
+
+def subscriptions(topic):
+    """How often the broker has been asked for this topic. A client that has only connected still misses its messages."""
+    return (FOLDER / "broker.log").read_text().count(f" {topic}\n")
 
 
 def retained():

@@ -119,8 +119,8 @@ final class DeviceReports {
             endReadingsOtherThan(values);
         } else {
             kind = noteEchoes(values);
-            // Unless it is an echo, it may be a second transmission in one tick of the stamp.
-            if (stamp.equals(newest) && !movesAnActuator(values)) {
+            // It may be a second transmission in one tick of the stamp, or the first after another join.
+            if (stamp.equals(newest) || !stamp.isTime() || stamp.isPresent(wallUs)) {
                 endReadingsOtherThan(values);
             }
         }
@@ -202,12 +202,6 @@ final class DeviceReports {
         if (mayBeNewer) {
             endReadingsOtherThan(values);
         }
-    }
-
-    private boolean movesAnActuator(Map<Integer, Value> values) {
-        return values.entrySet().stream()
-                .anyMatch(each -> fields.get(each.getKey()).isActuator()
-                        && !each.getValue().equals(published.get(each.getKey())));
     }
 
     private void endReadingsOtherThan(Map<Integer, Value> values) {

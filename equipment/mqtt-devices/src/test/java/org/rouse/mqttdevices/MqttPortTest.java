@@ -142,6 +142,17 @@ class MqttPortTest {
         assertThat(read()).contains("1=1").doesNotContain("2=false", "2=true");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 10", "0, 80", "81, 80"})
+    void aSecondMessageUnderOneStampEndsTheReadingThatItContradicts(int stamp, int level) {
+        publish("{'n':80}", "{'n':81,'t':1,'a':{'level':[0,10]}}", "{'n':" + stamp + ",'t':1}");
+        assertThat(read()).contains("1=1");
+
+        publish("{'n':" + stamp + ",'t':2,'a':{'level':[0," + level + "]}}");
+
+        assertThat(read()).contains("1=\"NaN\"");
+    }
+
     @Test
     void aBacklogIsAsOldAsItsTimeStampsSay() {
         publish("{'n':1799999800,'t':1}", "{'n':1799999900,'t':2}");

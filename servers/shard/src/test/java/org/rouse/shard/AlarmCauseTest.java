@@ -347,8 +347,39 @@ class AlarmCauseTest {
         campus.pass(30_000);
 
         assertThat(campus.status("a").getAlarmsList()).singleElement().satisfies(alarm -> {
-            assertThat(alarm.getEscalatedTo()).isEqualTo("on-call");
-            assertThat(alarm.getAlsoRoutesList()).containsExactly("desk", "warden");
+            assertThat(alarm.getEscalatedTo()).isEqualTo("warden");
+            assertThat(alarm.getAlsoRoutesList()).containsExactly("desk", "on-call");
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000, 60000, warden", "60000, 5000, manager"})
+    void aCellsAlarmCallsEachSecondRouteAtItsOwnTime(long wardenMs, long managerMs, String first) {
+        BuildingPlan.Builder plan = BuildingPlan.newBuilder();
+        plan.addSafetyRulesBuilder().setName("fire").addDevices("a/co2");
+        plan.addAlarmPoliciesBuilder()
+                .setAlarm("fire")
+                .setPlace("*")
+                .setEscalateAfterMs(wardenMs)
+                .setEscalateTo("warden");
+        plan.addAlarmPoliciesBuilder()
+                .setAlarm("*")
+                .setPlace("*")
+                .setEscalateAfterMs(managerMs)
+                .setEscalateTo("manager");
+        campus.installWith(plan);
+        campus.cutOff.add("a/gw");
+
+        campus.pass(30_000);
+        assertThat(campus.status("a").getAlarmsList()).singleElement().satisfies(alarm -> {
+            assertThat(alarm.getEscalatedTo()).isEqualTo(first);
+            assertThat(alarm.getAlsoRoutesList()).isEmpty();
+        });
+
+        campus.pass(60_000);
+        assertThat(campus.status("a").getAlarmsList()).singleElement().satisfies(alarm -> {
+            assertThat(alarm.getEscalatedTo()).isIn("warden", "manager").isNotEqualTo(first);
+            assertThat(alarm.getAlsoRoutesList()).containsExactly(first);
         });
     }
 

@@ -164,12 +164,11 @@ final class AlarmTimers {
         Map<Calling, Long> waiting = new HashMap<>();
         AlarmsChanged.Builder due = AlarmsChanged.newBuilder();
         Stream.concat(state.conditions().all().stream(), state.alarms().all().stream())
-                .filter(alarm -> !alarm.hasAcknowledged()
-                        && alarm.getEscalatedTo().isEmpty()
-                        && state.shelvedAlarms().of(alarm) == null)
+                .filter(alarm ->
+                        !alarm.hasAcknowledged() && state.shelvedAlarms().of(alarm) == null)
                 .forEach(alarm -> {
-                    AlarmPolicySpec policy = wideRoutes.escalationOf(alarm, context.plan());
-                    if (policy.getEscalateTo().isEmpty()) {
+                    AlarmPolicySpec policy = wideRoutes.nextEscalation(alarm, context.plan());
+                    if (policy == null) {
                         return;
                     }
                     Calling calling = new Calling(

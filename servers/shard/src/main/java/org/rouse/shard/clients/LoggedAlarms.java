@@ -311,7 +311,7 @@ final class LoggedAlarms {
 
     private Alarm described(Alarm alarm) {
         Alarm.Builder described = AlarmPolicies.described(alarm, context.state());
-        described.addAllAlsoRoutes(wideRoutes.of(described, context.plan()));
+        described.addAllAlsoRoutes(wideRoutes.of(described.build(), context.plan()));
         return (described.hasShelved() ? described.setShelved(dated(context, described.getShelved())) : described)
                 .build();
     }

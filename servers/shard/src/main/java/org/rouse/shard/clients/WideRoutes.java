@@ -2,15 +2,16 @@ package org.rouse.shard.clients;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.AlarmOrBuilder;
 import org.rouse.messages.proto.AlarmPolicySpec;
 import org.rouse.rules.Names;
-import org.rouse.rules.Severity;
 import org.rouse.shard.state.AlarmPolicies;
 import org.rouse.shard.state.Excursions;
 import org.rouse.shard.state.Plan;
@@ -26,34 +27,53 @@ final class WideRoutes {
     private final Map<List<String>, List<AlarmPolicySpec>> byKindAndSubject = new HashMap<>();
     private long siteVersion;
 
-    /** Without the alarm's own routes. */
-    List<String> of(AlarmOrBuilder alarm, Plan plan) {
-        return policiesBehind(alarm, plan).stream()
-                .flatMap(policy ->
-                        Stream.of(policy.getRoute(), alarm.getEscalatedTo().isEmpty() ? "" : policy.getEscalateTo()))
-                .filter(route ->
-                        !List.of("", alarm.getRoute(), alarm.getEscalatedTo()).contains(route))
+    /** For an alarm that has been {@linkplain AlarmPolicies#described described}, without its own routes. */
+    List<String> of(Alarm alarm, Plan plan) {
+        List<AlarmPolicySpec> behind = policiesBehind(alarm, plan);
+        if (behind.isEmpty()) {
+            return List.of();
+        }
+        List<AlarmPolicySpec> steps = escalations(alarm, plan);
+        return Stream.concat(
+                        behind.stream().map(AlarmPolicySpec::getRoute),
+                        steps.stream().limit(taken(steps, alarm)).map(AlarmPolicySpec::getEscalateTo))
+                .filter(route -> !route.equals(alarm.getRoute()) && !route.equals(alarm.getEscalatedTo()))
                 .distinct()
                 .sorted()
                 .toList();
     }
 
-    /** The alarm's own policy, or if that has no escalation, the earliest that one of the alarms behind it has. */
-    AlarmPolicySpec escalationOf(Alarm alarm, Plan plan) {
-        AlarmPolicySpec own = AlarmPolicies.of(alarm, plan.source());
-        return !own.getEscalateTo().isEmpty()
-                ? own
-                : policiesBehind(alarm, plan).stream()
-                        .filter(policy -> !policy.getEscalateTo().isEmpty())
-                        .min(Comparator.comparingLong(AlarmPolicySpec::getEscalateAfterMs)
-                                .thenComparing(AlarmPolicySpec::getEscalateTo))
-                        .orElse(own);
+    /** Null if none is left. The log keeps only an alarm's latest step, so of those that are due together this is the last. */
+    @Nullable
+    AlarmPolicySpec nextEscalation(Alarm alarm, Plan plan) {
+        if (!alarm.getEscalatedTo().isEmpty() && !AlarmPolicies.standsForOthers(alarm)) {
+            return null;
+        }
+        List<AlarmPolicySpec> steps = escalations(alarm, plan);
+        return steps.stream()
+                .skip(taken(steps, alarm))
+                .reduce((next, later) -> later.getEscalateAfterMs() == next.getEscalateAfterMs() ? later : next)
+                .orElse(null);
+    }
+
+    /** One step for each second route of the alarm and of those behind it, earliest first. */
+    private List<AlarmPolicySpec> escalations(Alarm alarm, Plan plan) {
+        Map<String, AlarmPolicySpec> byRoute = new LinkedHashMap<>();
+        Stream.concat(Stream.of(AlarmPolicies.of(alarm, plan.source())), policiesBehind(alarm, plan).stream())
+                .filter(policy -> !policy.getEscalateTo().isEmpty())
+                .sorted(Comparator.comparingLong(AlarmPolicySpec::getEscalateAfterMs)
+                        .thenComparing(AlarmPolicySpec::getEscalateTo))
+                .forEachOrdered(policy -> byRoute.putIfAbsent(policy.getEscalateTo(), policy));
+        return List.copyOf(byRoute.values());
+    }
+
+    /** If an edit has removed the latest step's route, the steps that are due are taken again. */
+    private static int taken(List<AlarmPolicySpec> steps, Alarm alarm) {
+        return steps.stream().map(AlarmPolicySpec::getEscalateTo).toList().indexOf(alarm.getEscalatedTo()) + 1;
     }
 
     private List<AlarmPolicySpec> policiesBehind(AlarmOrBuilder alarm, Plan plan) {
-        boolean isOverflow = RaisedAlarms.isOverflow(alarm);
-        if (!(isOverflow || Severity.standsForOthers(alarm.getKind()))
-                || plan.source().getAlarmPoliciesCount() == 0) {
+        if (!AlarmPolicies.standsForOthers(alarm) || plan.source().getAlarmPoliciesCount() == 0) {
             return List.of();
         }
         if (siteVersion != plan.source().getVersion()) {
@@ -62,7 +82,7 @@ final class WideRoutes {
         }
         return byKindAndSubject.computeIfAbsent(
                 List.of(alarm.getKind(), alarm.getSubject()),
-                first -> (isOverflow ? ofRules(plan) : ofDevices(alarm.getSubject(), plan))
+                first -> (RaisedAlarms.isOverflow(alarm) ? ofRules(plan) : ofDevices(alarm.getSubject(), plan))
                         .map(hidden -> AlarmPolicies.of(hidden, plan.source()))
                         .distinct()
                         .toList());

@@ -20,6 +20,7 @@ import org.rouse.rules.Derivation;
 import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
 import org.rouse.shard.proto.Decided;
+import org.rouse.shard.state.AlarmKey;
 import org.rouse.shard.state.AlarmPolicies;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.ShardState;
@@ -65,7 +66,7 @@ public final class AuditRecorder {
     /** Either is null if the alarm was not open. What a person did to it has an action of its own. */
     void alarmChanged(
             @Nullable Alarm before, @Nullable Alarm after, ShardState state, boolean isRestoring, long wallUs) {
-        String change = isRestoring && before == null ? "restored" : change(before, after);
+        String change = isRestoring && before == null ? "restored" : change(before, after, state.factVersion());
         if (change != null) {
             audit.accept(at(wallUs)
                     .setAlarm(AuditRecord.AlarmChange.newBuilder()
@@ -75,7 +76,7 @@ public final class AuditRecorder {
         }
     }
 
-    private static @Nullable String change(@Nullable Alarm before, @Nullable Alarm after) {
+    private static @Nullable String change(@Nullable Alarm before, @Nullable Alarm after, int factVersion) {
         if (after == null) {
             return CLOSED;
         }
@@ -84,7 +85,9 @@ public final class AuditRecorder {
                         && (before.getCauseEnded() || before.getMatchSteadyUs() != after.getMatchSteadyUs()))) {
             return "raised";
         }
-        if (before.getEscalatedTo().isEmpty() && !after.getEscalatedTo().isEmpty()) {
+        if (!after.getEscalatedTo().isEmpty()
+                && !after.getEscalatedTo().equals(before.getEscalatedTo())
+                && (before.getEscalatedTo().isEmpty() || factVersion >= AlarmKey.DETAILS_VERSION)) {
             return "escalated";
         }
         return after.getCauseEnded() && !before.getCauseEnded() ? "returned" : null;

@@ -3,6 +3,7 @@ package org.rouse.shard.state;
 import java.util.List;
 import java.util.stream.Stream;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.AlarmOrBuilder;
 import org.rouse.messages.proto.AlarmPolicySpec;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Shelving;
@@ -21,11 +22,16 @@ public final class AlarmPolicies {
         AlarmPolicySpec policy = of(alarm, state.plan.source());
         Alarm.Builder described =
                 alarm.toBuilder().setSeverity(policy.getSeverity()).setRoute(policy.getRoute());
-        if (!alarm.getEscalatedTo().isEmpty() && !policy.getEscalateTo().isEmpty()) {
+        if (!alarm.getEscalatedTo().isEmpty() && !policy.getEscalateTo().isEmpty() && !standsForOthers(alarm)) {
             described.setEscalatedTo(policy.getEscalateTo());
         }
         Shelving shelving = state.shelvedAlarms.of(alarm);
         return shelving == null ? described : described.setShelved(shelving);
+    }
+
+    /** Whether it is one alarm in place of many, and so escalates once for each of their second routes. */
+    public static boolean standsForOthers(AlarmOrBuilder alarm) {
+        return Severity.standsForOthers(alarm.getKind()) || RaisedAlarms.isOverflow(alarm);
     }
 
     public static AlarmPolicySpec of(Alarm alarm, BuildingPlan plan) {

@@ -214,6 +214,10 @@ public final class ShardState {
         return parcels;
     }
 
+    public int factVersion() {
+        return factVersion;
+    }
+
     public Plan plan() {
         return plan;
     }

@@ -204,7 +204,10 @@ final class Webhook {
     private static boolean callsAgain(OpenAlarm known, OpenAlarm alarm) {
         return known.shelved() != null
                 || (known.acknowledged() && !alarm.acknowledged())
-                || (alarm.escalatedTo() != null && known.escalatedTo() == null);
+                || (alarm.escalatedTo() != null
+                        && (known.escalatedTo() == null
+                                || (!alarm.acknowledged()
+                                        && !alarm.escalatedTo().equals(known.escalatedTo()))));
     }
 
     /** A new reading within one cause raises the count too, and is no news. */

@@ -282,6 +282,15 @@ class WebhookTest {
     }
 
     @Test
+    void anAlarmCallsAgainForEachRouteThatItEscalatesTo() throws Exception {
+        for (String second : List.of("on-call", "on-call", "manager")) {
+            tell(Map.of("b1:1", warm(1, "t1", true, second, null)));
+        }
+
+        assertThat(lists()).containsExactly("opened", "opened");
+    }
+
+    @Test
     void anAlarmThatLeavesTheRouteIsNotClearedUntilItClosesAndCallsAgainOnlyWhenItIsBack() throws Exception {
         route = "on-call";
         for (OpenAlarm alarm : List.of(
