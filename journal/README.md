@@ -369,6 +369,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A restore checks the wrong clock](bug-restore-checks-the-wrong-clock.md)
 - [A restore told each rule on another building's bag that it may have missed a match](bug-restore-doubts-far-rules.md)
 - [A restore ended a lock-out](bug-restore-drops-timed-hold.md)
+- [A restore ended a hold of a minute or less, with no finding](bug-restore-ends-a-brief-hold.md)
 - [A restored cluster forgot disabled rules, alarms and keys](bug-restore-forgets-disables-alarms-keys.md)
 - [A restore into empty coordinators lost the rules' moments and rests](bug-restore-forgets-the-clock.md)
 - [A restore opened a damper before its fan](bug-restore-opens-damper-before-its-fan.md)
@@ -489,6 +490,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A stage went on after a commit had countered the one before it](bug-stage-follows-a-first-word.md)
 - [A later stage was superseded while it still kept its point](bug-stage-is-superseded-too-soon.md)
 - [A stage ran before the put at another site above it](bug-stage-runs-before-its-far-put.md)
+- [A stored request that waits for a token undoes a safety put](bug-stored-request-undoes-a-safety-put.md)
 - [The rest of a stage went ahead without its superseded command](bug-superseded-command-leaves-its-stage.md)
 - [A superseded firing was also recorded as missed](bug-superseded-firing-is-also-missed.md)
 - [A waiting command that gave way showed applied](bug-superseded-shows-applied.md)
@@ -515,6 +517,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A node that had just been cut off denied a new token](bug-cut-off-node-denies-a-new-token.md)
 - [A daily rule fired twice when a fast clock was put right](bug-daily-rule-fires-twice-after-a-fast-clock.md)
 - [A daily rule fired twice in autumn and not in spring](bug-daily-rule-twice-or-never.md)
+- [A dead damper stalled its whole cell](bug-dead-damper-stalls-its-cell.md)
 - [A detector that died showing smoke hides the next fire](bug-dead-detector-hides-the-next-fire.md)
 - [A backlog from before a gateway's start is dated late](bug-early-backlog-is-dated-late.md)
 - [An edit's record blamed a healthy sensor](bug-edit-blames-a-healthy-alternative.md)
@@ -527,6 +530,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A commit took an expired event](bug-expired-event-is-taken.md)
 - [A match that had committed was also recorded as missed](bug-false-miss-after-failover.md)
 - [Another building's event expired with no record](bug-far-event-expires-unrecorded.md)
+- [Large commits in one building shut out work from the others](bug-far-work-starves-behind-large-commits.md)
 - [A gateway's fast clock stalled the rules of other cells](bug-fast-gateway-clock-stalls-other-cells.md)
 - [With one coordinator down, a filling disk cost the majority](bug-filling-disk-stops-the-last-majority.md)
 - [A match that had fired was recorded as missed some time later](bug-fired-match-is-missed-later.md)
@@ -536,10 +540,13 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A fraction is written as a state](bug-fraction-is-written-as-a-state.md)
 - [A match among readings that found no room left no trace](bug-full-backlog-hides-a-match.md)
 - [A full disk deletes records before their time](bug-full-disk-deletes-records.md)
+- [A building passed for full as long as its line was cut](bug-full-outlasts-a-cut.md)
 - [A gateway kept a directory that its cluster had lost](bug-gateway-clings-to-a-lost-directory.md)
 - [After an uptime had run over, a gateway's restart started a fan](bug-gateway-restart-after-a-wrap-starts-a-fan.md)
 - [A restarted gateway never served its cell again](bug-gateway-stays-with-an-ignorant-coordinator.md)
+- [A hand-back outlasts a silence, and undoes a later change at the panel](bug-hand-back-outlasts-a-silence.md)
 - [A match that passed on before it fired is also missed](bug-handover-before-a-firing-is-also-missed.md)
+- [A request that waited for a handover undid a `safety` put](bug-handover-makes-a-request-newer.md)
 - [A rule keeps ending with `budget` long after the last fault](bug-held-back.md)
 - [A hung disk leaves a restarted controller's slots empty](bug-hung-disk-leaves-slots-empty.md)
 - [`valid-at-decision` failed a `none` that was right](bug-kept-event-fails-a-right-none.md)
@@ -582,6 +589,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A rebooting detector hid smoke](bug-rebooting-detector-hides-smoke.md)
 - [A device that joins again drops its events](bug-rejoin-drops-events.md)
 - [A ward's release of several holds ended none](bug-release-by-alias-ends-nothing.md)
+- [A repeat that took two frames kept its locks for over 30 s](bug-repeat-in-two-frames-keeps-a-lock.md)
 - [A repeated rollback brought the bad edit back](bug-repeated-rollback-brings-the-edit-back.md)
 - [A repeated `token create` brought back a revoked token](bug-repeated-token-create-undoes-a-revoke.md)
 - [Large answers to small transactions filled the heap](bug-repeats-of-a-large-answer-fill-the-heap.md)
@@ -625,6 +633,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A `let` whose value had not changed fired its rule again](bug-unchanged-let-fires-a-rule-again.md)
 - [An unheard cell hides the alarms of its live devices](bug-unheard-cell-hides-live-devices.md)
 - [One unknown host name stopped every node from starting](bug-unknown-host-stops-every-start.md)
+- [After an outage, an unknown badge kept a known one out](bug-unmatched-event-ages-a-new-one.md)
 - [A rule that is slowed for a battery waits with nothing on record](bug-untraced-silent-miss.md)
 - [A rule with alternatives committed twice with one value](bug-value-of-alternatives-fires-twice.md)
 - [A vote on a skipped reading counted for an older one](bug-vote-on-a-skipped-reading.md)
