@@ -9,6 +9,8 @@ import static org.rouse.proxy.WiredRig.put;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.Lease;
+import org.rouse.platform.VirtualClock;
 
 /** A gateway that cannot reach its shard does not know whether its equipment is still its own. */
 class WriteLeaseTest {
@@ -33,6 +35,22 @@ class WriteLeaseTest {
         rig.commit(part);
 
         assertWaitsForALease("speed 80");
+    }
+
+    @Test
+    void aLeaseThatWasAskedForBeforeARestartPermitsNoLines() {
+        VirtualClock clock = new VirtualClock(0);
+        WriteLease lease = new WriteLease(clock, request -> {});
+        Lease early =
+                Lease.newBuilder().setAskedUs(clock.nowUs()).setLastsMs(10_000).build();
+        lease.granted(early);
+        clock.advance(1_000);
+        lease.askAnew();
+        lease.granted(early);
+        assertThat(lease.permitsLines()).isFalse();
+
+        lease.granted(early.toBuilder().setAskedUs(clock.nowUs()).build());
+        assertThat(lease.permitsLines()).isTrue();
     }
 
     @Test

@@ -146,6 +146,18 @@ class PutAtAnotherSiteTest {
         assertThat(arrived()).isEqualTo(numbers(0, 53));
     }
 
+    @Test
+    void aPutJoinsThoseThatStillWaitAfterItsBuildingHasMovedToTheirSite() {
+        cluster.loses = "shard/b1"::equals;
+        send(0, 3);
+        operator.apply(1, Sites.kept(Sites.of(4, "bag b1/spare\n"), "b4,north,"));
+        operator.waitS(20);
+        send(3, 5);
+        cluster.loses = mailbox -> false;
+        operator.waitS(10);
+        assertThat(arrived()).isEqualTo(numbers(0, 5));
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',

@@ -77,6 +77,16 @@ class FiringTest {
     }
 
     @Test
+    void aTimerKeepsTheQuietTimeBeforeARestart() {
+        TestCampus campus = new TestCampus("rule r; when for 60s; rd a/store (1); do; put a/store (2); end");
+        campus.submit("put a/store (1)");
+        campus.pass(50_000);
+        campus.log("a").electAnother();
+        campus.pass(12_000);
+        assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
+    }
+
+    @Test
     void aVoteWaitsForTheSamplesTakenBeforeIt() {
         TestCampus campus = new TestCampus(HIGH);
         campus.gateway("a").mute.add("a/co2");

@@ -75,6 +75,26 @@ class HalfShownTest {
     }
 
     @Test
+    void aShareWhoseOutcomeHadToBeAskedForShowsNoMatchThatNeverWas() {
+        TestCampus campus = started(BOTH);
+        campus.dropsFeeds = true;
+        int before = campus.decisions.size();
+        campus.submit("get b/tokens (\"t\"); put a/store (\"t\")");
+        while (campus.decisions.size() == before) {
+            campus.clock.advance(100);
+        }
+        campus.deaf.add("a");
+        campus.pass(20);
+        campus.deaf.clear();
+        campus.log("a").electAFollower();
+        campus.pass(3_000);
+        campus.dropsFeeds = false;
+        campus.pass(2_000);
+        assertThat(campus.tuples("a/store")).hasSize(1);
+        assertThat(campus.outcomes("both")).isEmpty();
+    }
+
+    @Test
     void aHalfThatDoesNotComeKeepsNoNewMatchFromFiring() {
         TestCampus campus = started(EITHER);
         commit(campus, "get a/tokens (\"t\")");

@@ -181,6 +181,28 @@ class LateMessagesTest {
         assertThat(heard).map(Progress::getStatus).containsExactly(Progress.Status.LOST);
     }
 
+    @Test
+    void aTakerFollowsAnEarlierTakerOfItsHomeThoughTheirPatternsDiffer() {
+        campus.submit("put a/store (1); put a/store (2)");
+        campus.pass(10);
+        say(request(1, 1, Advance.Goal.VOTE).setLines("get a/store (1)"));
+        say(request(2, 1, Advance.Goal.BIND).setLines("get a/store (2)"));
+        heard.clear();
+        abort(1);
+        assertThat(heard).map(Progress::getStatus).containsExactly(Progress.Status.LOST);
+    }
+
+    @Test
+    void aYoungerBranchWithoutDevicesGivesWayAtOnceThoughTheLogIsSlow() {
+        campus.log("a").commitUs = 200_000;
+        campus.submit(PUT);
+        campus.pass(500);
+        say(request(2, 1, Advance.Goal.BIND).setLines("get a/store (1)"));
+        heard.clear();
+        say(request(1, 1, Advance.Goal.BIND).setLines("get a/store (1)"));
+        assertThat(heard).map(Progress::getStatus).contains(Progress.Status.LOST);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aCommitAlsoCommitsWhatItWasPreparedOnTopOfIfThatWordWasLost(boolean newLeader) {

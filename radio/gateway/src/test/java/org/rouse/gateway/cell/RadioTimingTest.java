@@ -60,6 +60,19 @@ class RadioTimingTest {
         assertThat(air.timing().contention()).isGreaterThan(0.5);
     }
 
+    @Test
+    void answersAreDrawnMoreSlowlyOnceNearlyAllCollide() {
+        for (int frame = 0; frame < FRAMES; frame++) {
+            send(HOP_US + 320 * random.nextLong(8), 200);
+        }
+        assertThat(air.timing().jam()).isOne();
+
+        for (int frame = 0; frame < FRAMES; frame++) {
+            air.timing().arrivedOneIn(50);
+        }
+        assertThat(air.timing().jam()).isGreaterThan(2);
+    }
+
     private void send(long radioUs, long handoverUs) {
         air.setEpoch(1);
         air.send(air.newFrame(), left -> {});

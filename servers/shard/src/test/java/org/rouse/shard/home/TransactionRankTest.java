@@ -3,6 +3,7 @@ package org.rouse.shard.home;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.rouse.messages.proto.TxnId;
@@ -21,5 +22,21 @@ class TransactionRankTest {
         safety.lookAgain(1_002_000, false);
 
         assertThat(safety.rank()).isLessThan(first.rank());
+    }
+
+    @Test
+    void aSafetyTransactionWhoseLinesCanBeMetAgainPassesOlderOrdinaryWork() {
+        TransactionRank ordinary = new TransactionRank(
+                99_000_000,
+                Urgency.NORMAL,
+                TxnId.newBuilder().setCounter(1).build(),
+                new Program(List.of(), List.of()));
+        TransactionRank safety = new TransactionRank(
+                0, Urgency.SAFETY, TxnId.newBuilder().setCounter(2).build(), new Program(List.of(), List.of()));
+        safety.lookAgain(100_000_000, false);
+        assertThat(safety.rank()).isGreaterThan(ordinary.rank());
+
+        safety.cameUnstuck(100_000_000);
+        assertThat(safety.rank()).isLessThan(ordinary.rank());
     }
 }
