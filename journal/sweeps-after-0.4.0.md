@@ -9,15 +9,15 @@ Only the first had the rough seeds. The others were run with `--skip-rough`.
 | `e4072a1e` | 20,000 from 86000001 | 24 |
 | `83ec5ee3` | 5,000 from 87000001 | 4 |
 
-Seeds 84000173, 84000202 and 84000816 failed `no-progress` because a `safety` stage waited for a person, and lesser puts waited with it. The long calm now has an operator who acknowledges `dropped`.
+Seeds 84000173, 84000202 and 84000816 failed `no-progress` because a `safety` stage waited for a person, and lesser puts waited with it. A seed that ends so is now played again with an operator who acknowledges `dropped`.
+Seeds 87003539 and 87004248 were [two](bug-superseded-event-frees-an-older-one.md) [bugs](bug-first-word-ends-a-safety-put.md), now mended.
 Seeds 86015321 and 86016641 pass since [the fix for a restarted sensor](bug-new-match-after-a-restart-is-superseded.md), and were not traced.
 
 These were not mended, and have no test.
 
 | Check | Seeds | What is known |
 |---|---|---|
-| `safety-stands` | 86008536 | Three readings were dated 2.65 s late, around a gateway's pause and a cut between coordinators. A later reading was placed after them, so a match from before a `safety` put held that output at another value. A pause alone did not show it, in 36 cases. |
-| | 87003539, 87004248 | Untraced. An event in a third building, and a request whose later stage holds the output. |
+| `safety-stands` | 86008536 | Three readings were dated 2.65 s late, around a gateway's pause and a cut between coordinators. A later reading was placed after them, so a match from before a `safety` put held that output at another value. [No directed case shows it](bug-late-dates-undo-a-safety-put.md). |
 | | 87000616 | By its record, the `safety` commit itself took the tuple before the one that the rule then read. |
 | `no-progress` | 86000888 | A `safety` rule with later stages sets itself off. It seems to owe the probed point nearly all the time. |
 | | 85000222 | [The limit at small allowances](bug-seeds-that-moved.md). |

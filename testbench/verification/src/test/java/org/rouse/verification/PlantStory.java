@@ -40,8 +40,10 @@ final class PlantStory {
     private long nextId = 1;
 
     PlantStory(String rules) {
-        StringBuilder devices = new StringBuilder("device,gateway,wake_period_s,on_demand\na/s,a/gw,10,yes\n");
-        StringBuilder points = new StringBuilder("device,point,role,type,initial\na/s,v,sensor,number,0\n");
+        StringBuilder devices =
+                new StringBuilder("device,gateway,wake_period_s,on_demand\na/s,a/gw,10,yes\na/t,a/gw,10,yes\n");
+        StringBuilder points =
+                new StringBuilder("device,point,role,type,initial\na/s,v,sensor,number,0\na/t,v,sensor,number,0\n");
         for (String output : OUTPUTS) {
             devices.append(output + ",a/gw,10,yes\n");
             points.append(output + ",v,actuator,number,0\n");
@@ -53,8 +55,12 @@ final class PlantStory {
 
     /** The op that reads it. */
     RecordedOp sample(double ms, long value) {
-        Entry reading = story.publish(ms, "a/s", Story.tuple("v", value));
-        return new RecordedOp(RecordedOp.Verb.RD, "a/s", reading.tuple(), reading.id(), null, 0);
+        return sample(ms, "a/s", value);
+    }
+
+    RecordedOp sample(double ms, String sensor, long value) {
+        Entry reading = story.publish(ms, sensor, Story.tuple("v", value));
+        return new RecordedOp(RecordedOp.Verb.RD, sensor, reading.tuple(), reading.id(), null, 0);
     }
 
     Attempt client(double decidedMs, Priority priority, String lines) {
@@ -68,7 +74,7 @@ final class PlantStory {
         return commit(null, key, sentMs, decidedMs, ops, null);
     }
 
-    /** A firing with these ops for the rule's {@code when}. */
+    /** A firing with these ops for the rule's {@code when}. The first one's last field is {@code ?x}. */
     Attempt fires(double decidedMs, String name, RecordedOp... found) {
         Rule rule = rule(name);
         return commit(
@@ -126,11 +132,13 @@ final class PlantStory {
 
     private List<RecordedOp> ops(List<RecordedOp> found, List<Line> lines, Priority priority) {
         List<RecordedOp> ops = new ArrayList<>(found);
+        Tuple first = found.isEmpty() ? null : found.get(0).tuple();
+        Map<String, Value> bindings = first == null ? Map.of() : Map.of("x", first.get(first.size() - 1));
         for (Line line : lines) {
             if (line instanceof Line.Put put) {
                 RecordedOp.Verb verb = RecordedOp.Verb.valueOf(put.write().name());
                 Tuple tuple = new Tuple(put.fields().stream()
-                        .map(field -> field.evaluate(Map.of()))
+                        .map(field -> field.evaluate(bindings))
                         .toList());
                 RecordedOp.Claim claim = verb == RecordedOp.Verb.PUT
                         ? null

@@ -12,6 +12,7 @@ import static org.rouse.verification.checks.Check.ONCE_A_MATCH;
 
 import org.junit.jupiter.api.Test;
 import org.rouse.record.FaultLine.Target;
+import org.rouse.record.RecordLine;
 
 /** Legal and illegal records of histories with faults, for the checks that judge a rule by its room. */
 class RoomTruthTest {
@@ -169,6 +170,14 @@ class RoomTruthTest {
                 .jam(5, 10, ONE)
                 .shows(100, TWO, 1)
                 .shows(110, TWO, 0);
+        ward.mayHaveMissed(125, ONE).breaks(HONEST_DOUBT, "nothing kept it from being heard");
+    }
+
+    @Test
+    void eventsThatWereLostInAPauseExcuseNoDoubtLongAfterIt() {
+        WardRecord ward = new WardRecord("when; " + BOTH).shows(100, TWO, 1).shows(110, TWO, 0);
+        String text = "it reported in a pause that it had lost events";
+        ward.story.line(new RecordLine.Acknowledged(Story.us(20_000), "a", 1, "overflow", ONE, text, 1));
         ward.mayHaveMissed(125, ONE).breaks(HONEST_DOUBT, "nothing kept it from being heard");
     }
 

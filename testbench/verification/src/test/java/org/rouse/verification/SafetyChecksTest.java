@@ -100,6 +100,39 @@ class SafetyChecksTest {
         plant.judge(isLegal, Check.NO_MATCH_FORGOTTEN, "was not tried");
     }
 
+    @ParameterizedTest
+    @CsvSource({"4000, false", "6000, false", "12000, true", "21000, false"})
+    void aSampleThatIsNoValueRenewsAMatchOnlyWhereItBrokeIt(int brokenMs, boolean isLegal) {
+        PlantStory plant = new PlantStory("rule cook; when; rd a/s ('v', > 0); do; put a/valve ('v', 1); end");
+        plant.story.sample(brokenMs, "a/s", Tuple.point("v", Value.of("NaN")));
+        plant.sample(5_000, 1);
+        plant.sample(7_000, 2);
+        plant.client(10_000, SAFETY, SHUT);
+        plant.fires(20_000, "cook", plant.sample(15_000, 3));
+
+        plant.judge(isLegal, Check.SAFETY_STANDS, UNDONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 12000, true", "true, 7000, false", "false, 12000, false"})
+    void anAlternativesOldValueIsDueOnlyFromWhenTheOneThatTheRuleHadUsedLeft(
+            boolean wasUsed, int leftMs, boolean isLegal) {
+        PlantStory plant = new PlantStory(
+                "rule cook; when; rd a/s ('v', ?x > 0); or a/t ('v', ?x > 0); do; put a/valve ('v', ?x); end");
+        RecordedOp other = plant.sample(2_000, "a/t", 2);
+        if (wasUsed) {
+            plant.fires(3_000, "cook", other);
+        }
+        RecordedOp reading = plant.sample(5_000, 1);
+        plant.client(10_000, SAFETY, SHUT);
+        plant.sample(leftMs, "a/t", 0);
+        plant.sample(14_000, "a/t", 3);
+        plant.sample(15_000, "a/t", 0);
+        plant.fires(20_000, "cook", reading);
+
+        plant.judge(isLegal, Check.SAFETY_STANDS, UNDONE);
+    }
+
     private static RecordedOp token(long id) {
         return new RecordedOp(RecordedOp.Verb.GET, Story.TOKENS, Tuple.of(Value.of("token")), id, null, 0);
     }

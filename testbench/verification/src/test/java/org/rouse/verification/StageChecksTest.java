@@ -108,6 +108,27 @@ class StageChecksTest {
                 .judge(isLegal, Check.THEN_ORDER, rest + " waited long");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "80, 0,  30000, false, got its part without the superseded one",
+        "0,  80, 30000, true,  ''",
+        "80, 0,  80000, true,  ''",
+        "0,  80, 80000, false, a/damper waited long"
+    })
+    void aStageGoesByTheLastWordOfTheCommitThatSupersedesItsCommand(
+            int first, int last, int restMs, boolean isLegal, String words) {
+        PlantStory plant = new PlantStory("");
+        Attempt origin =
+                plant.client(27_000, NORMAL, "put a/valve ('v', 1); then; put a/fan ('v', 80); put a/damper ('v', 1)");
+        plant.client(28_000, Priority.SAFETY, "put a/fan ('v', " + first + "); put a/fan ('v', " + last + ")");
+        plant.aborts(28_100, null, new Attempt.Stage(origin.txn(), 1), "superseded", "a/fan");
+        String text = "its part of " + origin.txn() + " was superseded";
+        plant.story.line(new RecordLine.Acknowledged(Story.us(79_000), "a", 1, "dropped", "a/fan", text, 1));
+        plant.carriesOut(restMs, origin, 1, "a/damper");
+
+        plant.judge(isLegal, Check.THEN_ORDER, words);
+    }
+
     private static PlantStory superseded(
             Priority priority, String output, int value, String rest, int atMs, int acknowledgedMs, int restMs) {
         PlantStory plant = new PlantStory("");

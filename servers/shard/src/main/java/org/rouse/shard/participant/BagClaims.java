@@ -222,6 +222,12 @@ final class BagClaims {
                         || !new QueuedTuples(branch.request.getHeldUp().getSupersededList()).contain(bag, entry);
             }
 
+            /** The rule dated its match without the superseded events. With them, an older event might be taken. */
+            @Override
+            public boolean mayRead(String bag, Entry entry) {
+                return !DeviceTupleIds.isSampled(entry.id()) || mayTake(bag, entry);
+            }
+
             @Override
             public Effect.Put put(String bag, Tuple tuple, List<Effect> earlier) {
                 return context.plan().devices().containsKey(bag)

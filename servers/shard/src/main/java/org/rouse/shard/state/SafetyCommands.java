@@ -9,6 +9,7 @@ import org.rouse.messages.proto.SafetyCommand;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.messages.proto.ValueData;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.TiedLines;
 import org.rouse.tuples.Age;
@@ -43,7 +44,7 @@ final class SafetyCommands {
                         .setSteadyUs(steadyUs)
                         .setIsHold(isHold)
                         .build());
-            } else if (op.getStage() == 0 && !isHeld(device, tuple)) {
+            } else if (op.getStage() == 0 && !isHeld(device, tuple) && (state.factVersion < 5 || isLastWord(ops, op))) {
                 kept.removeIf(last -> earlier.contains(last) && !last.getTuple().equals(tuple));
             }
             device.safetyCommands = List.copyOf(kept);
@@ -64,6 +65,15 @@ final class SafetyCommands {
                         .setSteadyUs(command.getSteadyUs() + byUs)
                         .build())
                 .toList();
+    }
+
+    private static boolean isLastWord(List<Op> ops, Op put) {
+        ValueData point = put.getEntry().getTuple().getFields(0);
+        return ops.subList(ops.indexOf(put) + 1, ops.size()).stream()
+                .noneMatch(later -> later.getVerb() == Verb.PUT
+                        && later.getStage() == 0
+                        && later.getBag().equals(put.getBag())
+                        && later.getEntry().getTuple().getFields(0).equals(point));
     }
 
     private static boolean isHeld(DeviceState device, TupleData command) {

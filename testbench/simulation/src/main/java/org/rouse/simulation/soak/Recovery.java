@@ -9,11 +9,13 @@ import org.rouse.record.Attempt;
 import org.rouse.record.ClientAnswer;
 import org.rouse.record.Energy;
 import org.rouse.record.Outcome;
+import org.rouse.record.RecordedOp;
 import org.rouse.record.RunRecord;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.scenario.Request;
+import org.rouse.scenario.Scenario;
 import org.rouse.simulation.SimulatedCampus;
 import org.rouse.simulation.plant.PlantTrial;
 import org.rouse.site.Point;
@@ -77,6 +79,32 @@ final class Recovery {
                             healed.plusSeconds(atS).toNanos() / 1000,
                             () -> buildings.forEach(building -> PlantTrial.acknowledge(campus, building)));
         }
+    }
+
+    /** Whether a {@code safety} commit's put after {@code then} has been neither carried out nor superseded. */
+    static boolean owesASafetyPut(Scenario scenario, RunRecord record) {
+        return record.transactions().stream()
+                .filter(attempt -> attempt.committed() && isSafety(scenario, attempt))
+                .anyMatch(origin -> origin.ops().stream()
+                        .filter(op -> op.stage() > 0 && op.verb() == RecordedOp.Verb.PUT)
+                        .anyMatch(op -> !isOver(new Attempt.Stage(origin.txn(), op.stage()), op.bag(), record)));
+    }
+
+    private static boolean isSafety(Scenario scenario, Attempt attempt) {
+        return scenario.site().rules().stream()
+                        .anyMatch(rule -> rule.priority() == Priority.SAFETY
+                                && rule.name().equals(attempt.rule()))
+                || scenario.requests().stream()
+                        .anyMatch(request -> request.priority() == Priority.SAFETY
+                                && request.key().equals(attempt.key()));
+    }
+
+    private static boolean isOver(Attempt.Stage stage, String bag, RunRecord record) {
+        return record.transactions().stream()
+                .filter(attempt -> stage.equals(attempt.follows()))
+                .anyMatch(attempt -> attempt.committed()
+                        ? attempt.ops().stream().anyMatch(op -> op.bag().equals(bag))
+                        : "superseded".equals(attempt.reason()) && bag.equals(attempt.bag()));
     }
 
     /** What has not come right by the end of the record. */

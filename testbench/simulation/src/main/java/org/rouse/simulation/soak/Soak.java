@@ -24,7 +24,7 @@ import org.rouse.verification.report.Report;
 /**
  * Plays and judges one seed. Most clusters are whole again moments after the last fault, so a seed is first played with
  * a short calm. If anything is still open at its end, it is played again with a longer one, and at last with one
- * that outlasts every time bound.
+ * that outlasts every time bound. An operator comes only if a {@code safety} stage still waits at the end of that.
  */
 public final class Soak {
     private static final List<Duration> CALMS =
@@ -54,7 +54,7 @@ public final class Soak {
         if (isRough(seed)) {
             return runRough(seed, out);
         }
-        return caught(seed, () -> run(seed, seed % ALWAYS_LONG_EVERY == 0 ? LONGEST : 0, out));
+        return caught(seed, () -> run(seed, seed % ALWAYS_LONG_EVERY == 0 ? LONGEST : 0, false, out));
     }
 
     /** The same for the seed's {@link RoughTrial}. */
@@ -104,15 +104,21 @@ public final class Soak {
         });
     }
 
-    private static Verdict run(long seed, int calm, @Nullable Path out) {
-        Trial trial = Trial.of(seed, CALMS.get(calm));
+    private static Verdict run(long seed, int calm, boolean isAttended, @Nullable Path out) {
+        Trial trial = Trial.of(seed, CALMS.get(calm), isAttended);
         List<String> failures = new ArrayList<>();
         RunRecord record = play(trial.scenario(), trial::play, out, failures);
         List<String> doubts = Recovery.doubts(trial.scenario().site(), record);
         if (calm == LONGEST) {
+            if (!isAttended
+                    && failures.isEmpty()
+                    && !doubts.isEmpty()
+                    && Recovery.owesASafetyPut(trial.scenario(), record)) {
+                return run(seed, calm, true, out);
+            }
             failures.addAll(doubts);
         } else if (failures.isEmpty() && !(doubts.isEmpty() && Verifier.isAtRest(trial.scenario(), record))) {
-            return run(seed, calm + 1, out);
+            return run(seed, calm + 1, false, out);
         }
         return verdict(seed, failures, record);
     }

@@ -26,6 +26,11 @@ record Trial(Scenario scenario, Protocol protocol, LogSizes logSizes, Consumer<S
 
     /** A longer calm changes nothing that happens before the shorter one would have ended. */
     static Trial of(long seed, Duration calm) {
+        return of(seed, calm, false);
+    }
+
+    /** @param isAttended whether an operator acknowledges {@code dropped} during the calm */
+    static Trial of(long seed, Duration calm, boolean isAttended) {
         Dice dice = new Dice(seed);
         RandomSite randomSite = new RandomSite(dice.split(), seed % 3 == 0);
         String rules = RuleGenerator.write(dice.split(), randomSite, "r", dice.between(1, 5));
@@ -56,7 +61,8 @@ record Trial(Scenario scenario, Protocol protocol, LogSizes logSizes, Consumer<S
                 ((Consumer<SimulatedCampus>) mischief::begin)
                         .andThen(operatorActions::begin)
                         .andThen(new Starvation(seed, randomSite, victims, spanMs)::begin)
-                        .andThen(campus -> Recovery.acknowledgeDropped(campus, site, healed, calm)));
+                        .andThen(campus ->
+                                Recovery.acknowledgeDropped(campus, site, healed, isAttended ? calm : Duration.ZERO)));
     }
 
     /** Only once, as the mischief draws while it goes. */

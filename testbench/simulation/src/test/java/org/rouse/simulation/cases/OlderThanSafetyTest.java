@@ -256,6 +256,68 @@ class OlderThanSafetyTest {
         assertThat(played.attempts("cook")).map(Played::story).contains("superseded");
     }
 
+    @ParameterizedTest
+    @CsvSource({"a/gas, 2, 0, false", "b/gas, 2, 0, false", "a/gas, 0, 2, true", "b/gas, 0, 2, true"})
+    void aSafetyPutStandsUntilALesserCommitsLastWordDiffers(String gas, int first, int last, boolean cooks) {
+        Played played = kitchen(gas)
+                .request(10_000, "cook", 25_000, lines("get a/notes ('token'); put " + gas + " ('v', 1)"))
+                .request(
+                        25_000,
+                        "both",
+                        NORMAL,
+                        lines("put %s ('v', %d); put %s ('v', %d)".formatted(gas, first, gas, last)))
+                .request(30_000, "token", NORMAL, lines("put a/notes ('token')"))
+                .play(50);
+
+        assertThat(played.result("both").committed()).isTrue();
+        assertThat(played.result("cook").committed()).isEqualTo(cooks);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/gas", "b/gas"})
+    void aSupersededEventMeetsNoLineForAnotherFromBeforeASafetyPut(String gas) {
+        Played played = kitchen(gas)
+                .eventLasting("a/button", 120)
+                .rules(lines("rule cook; when; get a/button ('v', ?x); rd a/button ('v', > 5);"
+                        + " do; put a/fan ('v', 80); put " + gas + " ('v', ?x); end"))
+                .fault("at: 3s, do: jam, target: device a/fan, for: 27s")
+                .sample(5_000, "a/button", 1, "")
+                .sample(6_000, "a/button", 7, "")
+                .sample(7_000, "a/button", 8, "")
+                .sample(40_000, "a/button", 9, "")
+                .request(50_000, "shut again", SAFETY, lines("put " + gas + " ('v', 0)"))
+                .sample(60_000, "a/button", 2, "")
+                .play(90);
+
+        assertThat(played.moves(gas)).containsOnly(0L, 2L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "kill, 19000, 3500",
+        "kill, 20400, 9000",
+        "isolate, 20300, 3500",
+        "cut, 17400, 2400",
+        "cut, 18800, 2400",
+        "cut, 17400, 3500",
+        "cut, 20000, 3500",
+        "cut, 17400, 6000",
+        "cut, 22000, 6000"
+    })
+    void aReadingThatWaitedForAPausedGatewayMakesNoNewerMatch(String fault, int atMs, int pausedMs) {
+        Played played = kitchen("b/gas")
+                .device("a/grill", "sensor", "0")
+                .inItsOwnCell("a/gw2")
+                .rules(lines("rule cook; when; rd a/grill ('v', 1); do; put b/gas ('v', 1); end"))
+                .fault("at: 17s, do: pause, target: gateway a/gw2, for: " + pausedMs + "ms")
+                .sample(17_500, "a/grill", 1, "")
+                .fault("at: " + atMs + "ms, do: " + fault + ", target: leader a, for: 5s")
+                .playUnjudged(100);
+
+        assertThat(played.result("shut").committed()).isTrue();
+        assertThat(played.moves("b/gas")).as("the moves of the gas").endsWith(0L);
+    }
+
     /** The hob goes on while the token is there, but is heard only when that is out on loan. */
     private Stage withALentToken(String gas, String readings) {
         return kitchen(gas)

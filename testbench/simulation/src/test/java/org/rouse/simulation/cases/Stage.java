@@ -30,12 +30,13 @@ import org.rouse.simulation.SimulatedCampus;
 import org.rouse.simulation.Simulation;
 import org.rouse.verification.Verifier;
 
-/** Builds a scenario in code and plays it. Every device is in the cell {@code a/gw}, and has one point, "v". */
+/** Builds a scenario in code and plays it. Unless told otherwise, a device is in the cell {@code a/gw}, and has one point, "v". */
 final class Stage {
     static final String CELL = "a/gw";
     static final int WAKE_PERIOD_MS = 5_000;
 
     private final Path folder;
+    private final StringBuilder otherCells = new StringBuilder();
     private final StringBuilder devices = new StringBuilder("device,gateway,wake_period_s,on_demand,allowance_ua\n");
     private final StringBuilder points = new StringBuilder();
     private final List<String> momentary = new ArrayList<>();
@@ -104,6 +105,14 @@ final class Stage {
     Stage startingAt(String instant, String timeZone) {
         start = "start: " + instant + "\n";
         write("site/site.yaml", "time_zone: " + timeZone + "\n");
+        return this;
+    }
+
+    /** Moves the device that was added last to a new gateway's cell. */
+    Stage inItsOwnCell(String gateway) {
+        int at = devices.lastIndexOf(CELL);
+        devices.replace(at, at + CELL.length(), gateway);
+        otherCells.append(gateway + ",\n");
         return this;
     }
 
@@ -308,7 +317,8 @@ final class Stage {
         requests.sort(Comparator.comparingLong(Request::atUs));
         write(
                 "site/gateways.csv",
-                "gateway,backup\n" + CELL + "," + backup + "\n" + (backup.isEmpty() ? "" : backup + ",\n"));
+                "gateway,backup\n" + CELL + "," + backup + "\n" + (backup.isEmpty() ? "" : backup + ",\n")
+                        + otherCells);
         write("site/devices.csv", devices);
         write(
                 "site/points.csv",

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
@@ -39,6 +40,9 @@ final class HonestDoubt {
     /** The devices of a rule that has more, or is below {@code safety}, are asked in their windows. */
     private static final int MOST_WOKEN = 8;
 
+    /** Such an overflow excuses no more than its pause does. */
+    private static final Pattern LOST_IN_A_PAUSE = Pattern.compile("in a pause|without its waiting events");
+
     private final History history;
     private final Findings findings;
     private final JudgedRoom room;
@@ -53,6 +57,7 @@ final class HonestDoubt {
         skipped = new SkippedSpans(history);
         overflowed = new KnownAlarms(history)
                 .ofKind("overflow").keySet().stream()
+                        .filter(alarm -> !LOST_IN_A_PAUSE.matcher(alarm.text()).find())
                         .map(KnownAlarms.Alarm::subject)
                         .collect(toSet());
         nodeFaults = history.outages().ofShards().union(history.outages().disturbing(FaultLine.Target.COORDINATOR));

@@ -149,7 +149,7 @@ final class TrueStarts {
                 .anyMatch(device::isBroken);
     }
 
-    /** A rule keeps the value of one alternative while that lasts. So another's is due only since a fitting reading last left the rest. */
+    /** A rule keeps the value that it last used while an alternative shows it. So another is due only since that one last left the rest. */
     private long passedOnUs(Commit commit, Rule rule, Line.Seek line, RecordedOp op) {
         if (Collections.disjoint(line.variables(), Binding.signature(rule))) {
             return 0;
@@ -168,13 +168,29 @@ final class TrueStarts {
                     Tuple left = requireNonNull(samples.get(index - 1).tuple());
                     if (pattern.fits(left)
                             && !left.equals(op.tuple())
-                            && !left.equals(samples.get(index).tuple())) {
+                            && !left.equals(samples.get(index).tuple())
+                            && wasLastUsed(
+                                    commit, rule, left, samples.get(index - 1).atUs())) {
                         sinceUs = Math.max(sinceUs, samples.get(index).atUs() + TRANSIT_US);
                     }
                 }
             }
         }
         return sinceUs;
+    }
+
+    /** A superseded attempt has used a value too. Its record does not say which, so any from before it counts. */
+    private boolean wasLastUsed(Commit commit, Rule rule, Tuple reading, long sampledUs) {
+        List<Commit> firings = history.firings(rule);
+        int earlier = Times.countUpTo(firings, Commit::decidedUs, commit.decidedUs() - 1);
+        Commit last = earlier == 0 ? null : firings.get(earlier - 1);
+        long fromUs = last == null ? sampledUs : Math.max(sampledUs, last.decidedUs());
+        return (last != null
+                        && last.attempt().ops().stream().anyMatch(op -> !op.writes() && reading.equals(op.tuple())))
+                || history.failures(rule).stream()
+                        .anyMatch(attempt -> ThenOrder.SUPERSEDED.equals(attempt.reason())
+                                && attempt.decidedUs() >= fromUs
+                                && attempt.decidedUs() <= commit.decidedUs());
     }
 
     private boolean wasSeen(DeviceLine reading) {

@@ -263,13 +263,19 @@ public final class Matcher {
             return takeNext(seek);
         }
 
+        private boolean mayChoose(Line.Seek seek, Entry entry) {
+            return seek.is(Line.Verb.GET)
+                    ? bags.mayTake(seek.bag(), entry)
+                    : seek.is(Line.Verb.NONE) || bags.mayRead(seek.bag(), entry);
+        }
+
         private boolean takeNext(Line.Seek seek) {
             while (found.hasNext()) {
                 if (++tries > MOST_TRIES) {
                     return false;
                 }
                 Entry entry = found.next();
-                if ((seek.verb() != Line.Verb.GET || bags.mayTake(seek.bag(), entry)) && bind(seek, entry.tuple())) {
+                if (mayChoose(seek, entry) && bind(seek, entry.tuple())) {
                     return take(seek, entry);
                 }
                 unbind();

@@ -1,0 +1,12 @@
+# Readings that were dated late let an older match undo a `safety` put
+
+**Open.** Found by `soak` seed 86008536, through `safety-stands`. It fails at `83ec5ee3` and passes at `de2a01c5`. No fix for it is known between them.
+
+**Showed.** A gateway was paused from 0.82 to 3.21 s, while coordinators were cut off from gateways. A match began at 2.04 s, a `safety` put committed at 3.86 s, and the match held that output at another value at 5.97 s.
+
+**Cause.** Samples from 1.17, 1.50 and 1.64 s were logged at 4.29 s with ages of 469, 145 and 2 ms, and with no doubt of their dates. So neither the pause nor the second after it was counted. Why was not found.
+The next reading had its true age, but `MatchTimeline.addSteps` put it after those three, and the match counted from there.
+
+**No fix was tried.** Counting a match from its reading's own date would mend this seed, but not a match that a misdated reading begins.
+
+**Test.** None shows it. `OlderThanSafetyTest#aReadingThatWaitedForAPausedGatewayMakesNoNewerMatch` crosses such a pause with faults of the leader, and passes.
