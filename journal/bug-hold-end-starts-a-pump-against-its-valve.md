@@ -13,3 +13,7 @@
 **Two mistakes of that fix** showed in an independent test on real processes. A hold that ran out while the gateway was down ended before the first lease had named any point, so the pump still started. Such an end is now judged when the lease comes. And after a gateway's restart, a hold at 90 over 60 did not end while the valve was silent. A step toward zero is no longer judged. That is decided by the tuples' values, since a BACnet command also carries its slot and never passed for zero.
 
 **Tests.** `LostCommandsTest.aPumpThatWasHeldOffThroughThePowerCutWaitsForItsValve` and `aBoostEndsAfterAGatewaysOutageThoughTheValveIsSilent`, and the case `hold-ends-across-a-gateway-restart`.
+
+**A third mistake** showed in a review, in the simulation and then on real processes. A pump lost a hold at 90 in a power cut, and waited for its valve. Its gateway went down, and the hold ran out. On its return the gateway took the base of 60 for a step down, and started the pump.
+The end of a lost hold is now judged like a rise, unless the output is known to run. So a pump that was written its hold just before its gateway died may keep it until its valve is seen.
+`LostCommandsTest.aHoldThatThePumpLostStartsNothingByEndingInAGatewaysOutage` and the case's variant `lost` show it.

@@ -36,3 +36,4 @@ variants `readers` and `lists` passed before the fix too, though `lists` kept a 
 **The case's verdict** was at first a plain limit of 4 s. With ten clusters on four cores, the slowest request of ten runs took 5.2 to 8.5 s, though only 5 to 8 of the flood committed meanwhile.
 So a wait of over 4 s now fails only if a fifteenth of the flood (20) passed it, and a `safety` request that does not commit always fails.
 The code before the fix failed three runs of three on both counts, with 27 to 52 ahead.
+A stall that holds up the flood too passes that case. `SafetyFirstTest` bounds it within a shard, in simulated time: half a second for requests and firings, and the deadline for the flood.

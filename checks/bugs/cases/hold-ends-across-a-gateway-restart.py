@@ -1,6 +1,7 @@
 """An interlock forbids a Modbus pump to run against a closed valve. The pump's base value is 60, and a timed hold keeps it at 0.
 A power cut takes the valve and the gateway. The gateway is back after the hold's end, and the valve stays away.
 In the variant `boost` the hold is at 90 and the gateway is back at once, and the pump must slow down when the hold ends.
+In `lost` the pump loses power too, and with it a hold at 90, before the gateway goes.
 With --control the valve keeps its power."""
 
 import time
@@ -10,7 +11,7 @@ from rig.lab import Lab
 from rig.modbus import Drive
 
 COMMAND = (1, "holding", 0)
-HELD, LASTS = (90, 30) if variant("boost") else (0, 10)
+HELD, LASTS = (90, 30) if variant("boost") else (90, 15) if variant("lost") else (0, 10)
 
 pump, valve = Drive(), Drive()
 lab = Lab({
@@ -26,6 +27,10 @@ lab.commit('put h/valve ("position", 100)\nthen\nput h/pump ("speed", 60)', key=
 until("the pump to run", lambda: lab.parts("start") == ["applied"] * 2)
 lab.commit(f'hold h/pump ("speed", {HELD}) for {LASTS}s', key="hold", deadline_ms=20000)
 until("the hold", lambda: lab.parts("hold") == ["applied"])
+if variant("lost") and not CONTROL:
+    valve.lose_power(1000)
+    pump.lose_power(0)
+    until("the pump to wait for its valve", lambda: lab.device("h/pump")[0] == "fault")
 lab.kill("gateway")
 if not CONTROL:
     valve.lose_power(1000)

@@ -308,12 +308,16 @@ final class Outputs {
 
     /** A timed hold has run out. If the output had lost it, there is nothing to end, and the command under it is a lost one too. */
     void uncover(int point, @Nullable Command under, boolean raises) {
-        if (under != null && raises && lost.isUnjudged(point, under.tuple())) {
-            lost.noteWithheld(point, under.tuple());
-        } else if (under != null && raises) {
-            lost.noteRaised(point, under.tuple());
-        }
         Actuator.Stood stood = at(point).stood();
+        boolean mayBeStopped = lost.points().contains(point)
+                && (stood == null || Command.of(stood.shown()).isStop());
+        if (under != null && (raises || (mayBeStopped && !under.isStop()))) {
+            if (lost.isUnjudged(point, under.tuple())) {
+                lost.noteWithheld(point, under.tuple());
+            } else {
+                lost.noteRaised(point, under.tuple());
+            }
+        }
         boolean isUnwritten = at(point).inDoubt().isEmpty()
                 && (stood == null || stood.command().tuple() == 0);
         boolean hasLostIt = lost.points().contains(point) && (isUnwritten || lost.isWithheld(point));

@@ -1,6 +1,7 @@
 package org.rouse.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.ABORTED;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 
 import java.util.List;
@@ -78,6 +79,28 @@ class SafetyFirstTest {
 
         campus.pass(2_000);
         assertThat(keysCommitted()).hasSize(101);
+    }
+
+    @Test
+    void safetyIsPromptAllThroughAFloodThatIsAnsweredByItsDeadline() {
+        campus.install(
+                "rule r; priority safety; when; rd a/co2 (\"v\", ?n); if ?n > 0; do; put a/fan (\"v\", ?n); end");
+        campus.pass(300);
+        campus.log("a").commitUs = 100_000;
+        List<List<ShardReply>> flood = IntStream.range(0, 600)
+                .mapToObj(number -> campus.submit(puts("a/store", 4_000)))
+                .toList();
+
+        for (int round = 1; round <= 11; round++) {
+            campus.gateway("a").sample("a/co2", round);
+            campus.submit("safety" + round, "put a/count (1)", Urgency.SAFETY);
+            campus.pass(500);
+            assertThat(keysCommitted()).contains("safety" + round);
+            assertThat(campus.outcomes("r")).hasSize(round).containsOnly(COMMITTED);
+        }
+        assertThat(flood)
+                .extracting(reply -> TestCampus.decision(reply).getOutcome())
+                .containsOnly(COMMITTED, ABORTED);
     }
 
     @ParameterizedTest

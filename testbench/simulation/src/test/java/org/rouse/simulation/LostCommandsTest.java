@@ -45,7 +45,8 @@ class LostCommandsTest {
         HOLD_RUNS_OUT,
         FAILOVER,
         GATEWAY_RESTART,
-        LONG_GATEWAY_OUTAGE
+        LONG_GATEWAY_OUTAGE,
+        LONG_OUTAGE_AFTER_THE_PUMPS_RESTART
     }
 
     @ParameterizedTest
@@ -108,6 +109,18 @@ class LostCommandsTest {
 
         valve.answers = true;
         site.pass(10);
+        assertThat(pump.holding(1)).isEqualTo(80);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 80, 90})
+    void aHoldThatThePumpLostStartsNothingByEndingInAGatewaysOutage(int percent) {
+        OperatedCampus site = afterAPowerCut(
+                Twist.LONG_OUTAGE_AFTER_THE_PUMPS_RESTART, 20, "hold b1/pump (\"percent\", " + percent + ") for 10s");
+        assertThat(pump.holding(1)).as("the pump while its valve is away").isZero();
+
+        valve.answers = true;
+        site.pass(15);
         assertThat(pump.holding(1)).isEqualTo(80);
     }
 
@@ -207,7 +220,9 @@ class LostCommandsTest {
         restart(valve);
         pump.answers = true;
         valve.answers = false;
-        if (twist == Twist.GATEWAY_RESTART || twist == Twist.LONG_GATEWAY_OUTAGE) {
+        if (twist == Twist.GATEWAY_RESTART
+                || twist == Twist.LONG_GATEWAY_OUTAGE
+                || twist == Twist.LONG_OUTAGE_AFTER_THE_PUMPS_RESTART) {
             site.pass(3);
             site.campus.fault(Target.GATEWAY, "b1/east", Action.KILL, true);
             site.pass(twist == Twist.GATEWAY_RESTART ? 1 : 12);
