@@ -90,6 +90,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [An audit trail that outlives disks](audit-trail.md)
 - [Keeping the audit and the trends](audit-and-trends.md)
 - [Sweeps of the soak after 0.4.0](sweeps-after-0.4.0.md)
+- [Which of the checks' excuses the promises allow](audit-of-excuses.md)
 
 ### Replication and recovery
 
@@ -161,6 +162,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Checks that do not share the guards' mistakes](checks-of-the-plant.md)
 - [The first hunt and fixes after 0.4.0](hunt-after-0.4.0.md)
 - [The second hunt and fixes after 0.4.0](second-hunt-after-0.4.0.md)
+- [The third hunt after 0.4.0, and the work on time limits](third-hunt-after-0.4.0.md)
 
 ### Measuring
 
@@ -442,6 +444,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A `safety` put from another site waits at a full building](bug-far-safety-put-waits-at-a-full-building.md)
 - [A `safety` rule in another building saw fewer of an aggregate's values](bug-far-safety-reader-gets-a-paced-aggregate.md)
 - [A rule's out-of-range order to a setting at another site committed, and was ignored](bug-far-setting-ignores-a-rule.md)
+- [A commit that left a `safety` put's value in place let an older request undo it](bug-first-word-ends-a-safety-put.md)
 - [A held fan left the dampers open (fixed)](bug-held-fan-open-dampers.md)
 - [A held stage went on in other bags](bug-held-stage-goes-on-in-other-bags.md)
 - [A held stage split when a device refused](bug-held-stage-splits-when-a-device-refuses.md)
@@ -453,6 +456,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A sample that was kept through a power cut undid a safety put](bug-kept-sample-undoes-a-safety-put.md)
 - [A boot that was logged late took a live brief hold off the lists](bug-late-boot-unlists-a-hold.md)
 - [A brief hold that was delivered late left the lists while it drove its output](bug-late-brief-hold-is-not-listed.md)
+- [Readings that were dated late let an older match undo a `safety` put](bug-late-dates-undo-a-safety-put.md)
 - [A returned token opened the gas, if the reading beside it had come late](bug-late-reading-and-returned-token.md)
 - [A later put hid under a hold that its own stage released](bug-later-put-hides-under-its-released-hold.md)
 - [A later stage waited for a spent device's lost acknowledgement](bug-later-stage-waits-long.md)
@@ -618,6 +622,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A coordinator stopped for a slow disk that was sound](bug-sound-disk-passes-for-slow.md)
 - [Stopping a pump that waited for its interlock started plant](bug-stop-of-a-waiting-pump-starts-plant.md)
 - [A far detector spends too much in a storm of alarms (open)](bug-storm-drains-a-far-detector.md)
+- [A superseded event let a rule take another from before a `safety` put](bug-superseded-event-frees-an-older-one.md)
 - [Superseded events that never expire fill their device](bug-superseded-events-fill-their-device.md)
 - [A rule's first firing is marked as a possible repeat](bug-superseded-match-passes-for-a-firing.md)
 - [A rule with `then` falls behind its events](bug-then-falls-behind.md)
