@@ -524,6 +524,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A dead damper stalled its whole cell](bug-dead-damper-stalls-its-cell.md)
 - [A detector that died showing smoke hides the next fire](bug-dead-detector-hides-the-next-fire.md)
 - [A backlog from before a gateway's start is dated late](bug-early-backlog-is-dated-late.md)
+- [A gateway's question stopped a coordinator that was starting](bug-early-gateway-stops-a-starting-node.md)
 - [An edit's record blamed a healthy sensor](bug-edit-blames-a-healthy-alternative.md)
 - [An edit hides a timed match whose readings come late](bug-edit-hides-a-late-timed-match.md)
 - [An edit made a match of late readings](bug-edit-makes-a-match-of-late-readings.md)

@@ -60,3 +60,17 @@ No independent test has tried most of the fixes that these tests made themselves
 | The same | The same on 5 cores, seed 48211 | **44 and 41** of 51, with late commands, a late lock and a late hold in the second |
 | `4a3d9194` | In CI | 51 of 51 |
 | `411eefab` | The test of the core, seed 7201, 19 faults | Passed, and caught 22 of 22 spoiled records |
+| `e72bf56b` | `--peak --blackouts`, seed 75301, 32 idle cores | **29 passed, 3 failed, 19 not judged.** [A coordinator crashed as it started](bug-early-gateway-stops-a-starting-node.md), which is mended. `missed-is-true` failed three times, untraced: the record that was read tells of readings skipped for lack of processor time. |
+
+## Cost
+
+`benchmarks/scenario campus-peak --seconds 20 --seed 8417`, in turns on an idle machine with 32 cores. Every run served all 40,209 firings and passed every check.
+
+| | 0.4.0 | `dc1d5553` |
+|---|---|---|
+| wait p99, ms | 245, 246, 243 | 245, 243, 241 |
+| longest wait, ms | 765, 808, 1,192 | 971, 1,071, 3,694 |
+| wait p99 of the smoke rule, ms | 412, 434, 304 | 415, 301, 398 |
+| charge a firing, µC | 1,077, 1,050, 1,039 | 1,085, 1,055, 1,035 |
+| cores of three coordinators | 3.45, 3.50, 3.38 | 3.96, 3.76, 3.51 |
+| their allocation a firing, kB | 216, 217, 218 | 230, 231, 232 |

@@ -62,8 +62,10 @@ public final class GatewayService {
                 transport.send(
                         gateway, GuardedTransport.DIRECTORY, answer(gateway).toByteArray());
             } else if (ask.getWantsAnswer()) {
+                // Until it has a directory, the node may still be under construction on another thread.
+                boolean isSure = directory.getVersion() > 0 && isLatest.getAsBoolean();
                 GatewayDirectory nothingNewer = GatewayDirectory.newBuilder()
-                        .setCatalogVersion(isLatest.getAsBoolean() ? directory.getVersion() : 0)
+                        .setCatalogVersion(isSure ? directory.getVersion() : 0)
                         .build();
                 transport.send(gateway, GuardedTransport.DIRECTORY, nothingNewer.toByteArray());
             }
