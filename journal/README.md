@@ -488,6 +488,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A restless MQTT device keeps a safety rule from firing](bug-restless-equipment-blocks-a-safety-rule.md)
 - [A returned token let a superseded rule undo a safety put](bug-returned-token-undoes-safety-put.md)
 - [0.4 passed an interlock, and was written as 0](bug-rounded-write-breaks-an-interlock.md)
+- [A rule starves beside a stage that waits for a person](bug-rule-starves-beside-a-waiting-stage.md)
 - [`safety` waited behind long transactions](bug-safety-waits-behind-a-flood.md)
 - [A transaction read a setting's old value after its change had committed](bug-setpoint-reads-stale-after-its-change.md)
 - [A rule that kept setting itself off was never throttled if each turn took over a second](bug-slow-loop-is-never-throttled.md)

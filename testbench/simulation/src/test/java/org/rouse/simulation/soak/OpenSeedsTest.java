@@ -64,7 +64,13 @@ class OpenSeedsTest {
 
     @Test
     void aPointThatASafetyStageOwesIsFreeOnceItsDroppedPartIsAcknowledged() {
-        assertAllHold(seed -> Soak.run(seed, null), 84_000_173, 84_000_202, 84_000_816);
+        assertAllHold(seed -> Soak.run(seed, null), 84_000_202, 84_000_816);
+    }
+
+    @Test
+    @KnownBug(name = "rule-starves-beside-a-waiting-stage", failsWith = "starved")
+    void noRuleStarvesBesideASafetyStageThatWaits() {
+        assertAllHold(seed -> Soak.run(seed, null), 84_000_173);
     }
 
     @Test
