@@ -299,6 +299,8 @@ class UpgradeTest(ClusterCase):
         cell.printed("b1/door publish")
         self.launcher = ROUSE
         self.start_coordinators()
+        # Under the first release's cluster version a put goes beneath a hold, so the badge must come after the rise.
+        until("the version to rise", lambda: self.rouse("status")["cluster_version"] > 4)
         self.start_gateway("b1/gw")
         for firmware in cell, pending:
             kill(firmware)
