@@ -25,7 +25,7 @@ A stepped clock made its node answer 503 for 2 s. A `comfort` rule resumed 27 s 
 **The checks.** [Their audit](audit-of-excuses.md) found eight excuses that the promises do not allow, which are still there, and did not reach many others.
 The case safety-waits-behind-a-flood failed once in CI on an overloaded machine. Its verdict now goes by order, which a reviewer found less strict, so a Java test bounds the time within the shard. `AlarmsKept` borrows a function of the product.
 The upgrade test from 0.1.0 failed in two of five runs: its rule committed beneath a hold, apparently before the cluster version had risen. It now waits for the rise.
-That wait, added waits in three cases of alarms, and a change to `AlarmCauseTest`, have had no review. Nothing has been run on two cores, nor `--peak` on 16, nor `benchmarks/overload` at full size.
+`DailyWorkTest` once read a hold before it had arrived, and now waits for it. Those waits, added waits in three cases of alarms, and a change to `AlarmCauseTest`, have had no review. Nothing has been run on two cores, nor `--peak` on 16, nor `benchmarks/overload` at full size.
 
 A full run caught 883 of 939 planted bugs. These still survive: `commits/else-lets-go-of-its-choice`, `commits/alternatives-see-commits-out-of-order`, `commits/lost-count-passes-as-whole`, `shard/takes-a-later-equal-event`,
 `shard/one-cause-for-all-other-buildings`, `starts/any-shard-starts-a-stage`, `sites/put-outruns-its-bag`, `recovery/first-epoch-is-one`, `recovery/hung-founder-is-waited-for`, `connectors/overdue-hides-health`, `firing/long-pause`,

@@ -69,8 +69,8 @@ class DailyWorkTest {
     @Test
     void aHoldShowsWithItsOwnerUntilItIsReleased() {
         String damper = "b02/c01/lab-2/damper-b";
-        rouse("txn", "hold " + damper + " (\"position\", 70)");
-        rouse("txn", "--priority", "manual", "hold " + damper + " (\"position\", 90) for 1h");
+        rouse("txn", "--wait", "hold " + damper + " (\"position\", 70)");
+        rouse("txn", "--wait", "--priority", "manual", "hold " + damper + " (\"position\", 90) for 1h");
         assertThat(rouse("why", damper).out())
                 .contains(
                         "Its health is ok",
