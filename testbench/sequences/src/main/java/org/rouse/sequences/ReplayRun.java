@@ -128,7 +128,8 @@ public final class ReplayRun {
             play(input);
             bench.clock.noteNews();
         }
-        bench.runUntil(endUs, () -> false);
+        // The bench takes a second to start, so the last input can have been played at or after the end.
+        bench.runUntil(Math.max(endUs, bench.clock.nowUs() + SAME_MOMENT_US), () -> false);
         bench.alarms().stream()
                 .filter(alarm -> alarm.getId() != 0)
                 .forEach(alarm -> counts.merge(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -184,6 +185,23 @@ class ReplayTest {
                 "bag b/log",
                 text -> text.replace("b/co2", sensor),
                 Map.of(SiteFiles.ALARMS, "alarm,for,point,above,delay\nstale,b/co2,ppm,1000," + delay));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {20, 900, 5_000})
+    void aCommandIsPlayedHoweverSoonAfterItTheReplayEnds(long endMs) {
+        Instant at = START.plusMillis(20);
+        List<ReplayRun.Input> inputs =
+                List.of(new ReplayRun.Commanded(at, Priority.NORMAL, RuleText.parseLines("put b/demand (30)")));
+        List<ReplayRun> runs = Stream.of(10, 90)
+                .map(level -> site("bag b/demand\nbag b/log\nrule note; when; get b/demand (_); do; put b/log (" + level
+                                + "); end\n")
+                        .only(Set.of("b/demand", "b/log"), Set.of("rule note"), Map.of()))
+                .map(site -> new ReplayRun(site, Renaming.NONE, inputs, at, START.plusMillis(endMs)))
+                .toList();
+        assertThat(runs.get(0).against(runs.get(1)))
+                .extracting(ReplayRun.Difference::subject)
+                .containsExactly("note");
     }
 
     private static ReplayRun.Input command(String lines) {
