@@ -10,6 +10,6 @@
 
 **Passed over.** Dropping every acknowledgement. A planned move to a new cluster would page everybody for every standing alarm.
 
-**Cost.** People acknowledge some alarms twice. Within ten minutes of a backup, a new cluster still takes a cause that has returned with the very same reading for the old one.
+**Cost.** People acknowledge some alarms twice. Within ten minutes of a backup, a new cluster still takes a cause that has returned with the very same reading for the old one, [unless it is a limit's](bug-fresh-backup-acknowledges-an-equal-reading.md).
 
 **Test.** `LimitAlarmOutageTest.aNewExcursionDoesNotHideUnderABackupsAcknowledgement`.

@@ -16,6 +16,7 @@ import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.coordinator.recovery.BackupReader;
 import org.rouse.coordinator.recovery.Backups;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Backup;
@@ -174,6 +175,25 @@ class BackupContentsTest {
         shop.resume();
         shop.pass(60);
         assertThat(open("raised")).singleElement().matches(alarm -> alarm.getId() == id && alarm.hasAcknowledged());
+    }
+
+    @Test
+    @KnownBug(name = "fresh-backup-acknowledges-an-equal-reading", failsWith = "the alarm of the new cause")
+    void aRulesNewCauseDoesNotHideUnderAFreshBackupsAcknowledgement() {
+        shop.apply(shop.edited("put b1/purges (1)", "alarm \"bad air\""));
+        shop.sample("b1/co2", "ppm", 1500);
+        Acknowledge.Builder order =
+                Acknowledge.newBuilder().setAlarm(open("raised").get(0).getId());
+        shop.ask("b1", ShardRequest.newBuilder().setAcknowledge(order.setBy("ann")));
+        byte[] backup = shop.backUp();
+        shop.sample("b1/co2", "ppm", 400);
+        shop.sample("b1/co2", "ppm", 1500);
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+        shop.resume();
+        shop.pass(60);
+
+        assertThat(open("raised")).as("the alarm of the new cause").anyMatch(alarm -> !alarm.hasAcknowledged());
     }
 
     @Test

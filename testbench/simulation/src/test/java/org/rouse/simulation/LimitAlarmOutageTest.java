@@ -12,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.AuditQuery;
@@ -198,7 +197,6 @@ class LimitAlarmOutageTest {
     }
 
     @Test
-    @KnownBug(name = "fresh-backup-acknowledges-an-equal-reading", failsWith = "List check single element")
     void aNewExcursionToTheSameReadingDoesNotHideUnderAFreshBackupsAcknowledgement(@TempDir Path folder)
             throws IOException {
         aNewExcursionDoesNotHideUnderABackupsAcknowledgement(true, 0, 900, folder);

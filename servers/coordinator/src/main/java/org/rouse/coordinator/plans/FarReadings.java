@@ -34,6 +34,14 @@ final class FarReadings {
                         .toList();
     }
 
+    /** Those of an aggregate that are in service. Any other bag has none. */
+    Stream<String> sensorsOf(String name) {
+        StoreBag bag = bags.get(name);
+        return bag != null && bag.derivation() instanceof Aggregate aggregate
+                ? aggregate.devices().stream().flatMap(this::inService).map(SiteDevice::name)
+                : Stream.empty();
+    }
+
     private Stream<FarReading> of(Line.Seek line) {
         FarReading.Builder reading = FarReading.newBuilder().setBag(line.bag());
         StoreBag bag = bags.get(line.bag());

@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.CellEntry;
 import org.rouse.coordinator.proto.StoredPlan;
@@ -25,6 +26,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FarReading;
 import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.messages.proto.PointSpec;
+import org.rouse.messages.proto.SafetyRule;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.messages.proto.Unit;
 import org.rouse.rules.Line;
@@ -283,7 +285,16 @@ public final class PlanCompiler {
                 plan(home).setHasSequences(true);
             }
             if (rule.priority() == Priority.SAFETY && !rule.watchOnly()) {
-                addSafetyRule(rule);
+                List<String> bags = rule.lines().stream()
+                        .map(Line::bag)
+                        .filter(Objects::nonNull)
+                        .toList();
+                byBuilding(rule, bags.stream())
+                        .forEach((building, share) -> plan(building).addSafetyRules(share));
+                if (clusterVersion >= 5) {
+                    byBuilding(rule, bags.stream().flatMap(farReadings::sensorsOf))
+                            .forEach((building, share) -> plan(building).addSafetyAggregates(share));
+                }
             }
             for (Line line : rule.when()) {
                 String bag = line.bag();
@@ -298,21 +309,17 @@ public final class PlanCompiler {
         followed.forEach(bag -> plan(Names.building(bag)).addFollowedBags(bag));
     }
 
-    private void addSafetyRule(Rule rule) {
-        SortedMap<String, SortedSet<String>> devicesByBuilding = new TreeMap<>();
-        for (Line line : rule.lines()) {
-            SiteDevice device = line.bag() == null ? null : site.device(line.bag());
-            if (device != null) {
-                devicesByBuilding
-                        .computeIfAbsent(device.building(), b -> new TreeSet<>())
-                        .add(device.name());
-            }
-        }
-        devicesByBuilding.forEach((building, devices) -> plan(building)
-                .addSafetyRulesBuilder()
-                .setName(rule.name())
-                .setDeadlineMs((int) rule.deadline().toMillis())
-                .addAllDevices(devices));
+    /** Each building's share of the devices among these bags. */
+    private Map<String, SafetyRule.Builder> byBuilding(Rule rule, Stream<String> bags) {
+        Map<String, SafetyRule.Builder> shares = new TreeMap<>();
+        bags.distinct()
+                .sorted()
+                .flatMap(bag -> Stream.ofNullable(site.device(bag)))
+                .forEach(device -> shares.computeIfAbsent(device.building(), any -> SafetyRule.newBuilder()
+                                .setName(rule.name())
+                                .setDeadlineMs((int) rule.deadline().toMillis()))
+                        .addDevices(device.name()));
+        return shares;
     }
 
     private List<StoredPlan> changedPlans(long version) {

@@ -47,6 +47,7 @@ public final class TrendSearch {
     private final long every;
     private final SortedMap<String, List<TrendSample>> found = new TreeMap<>();
     private long until;
+    private boolean showsAMisdatedSample;
 
     /** The point is null for all of the device's. */
     private record Subject(String device, @Nullable String point) {
@@ -89,7 +90,11 @@ public final class TrendSearch {
                     .page(plan.devices().get(subject.device));
             if (page.getSeriesCount() > 0) {
                 return ShardReply.newBuilder()
-                        .setTrend(page.setIncomplete(!trends.whole() || isMisdated)
+                        .setTrend(page.setIncomplete(!trends.whole()
+                                        || isMisdated
+                                        || page.getIncomplete()
+                                        || MisdatedSamples.mayBelongIn(
+                                                trends, dates, query.getSinceUs() / TICK_US, until))
                                 .setTimeZone(plan.source().getTimeZone()))
                         .build();
             }
@@ -146,7 +151,9 @@ public final class TrendSearch {
                     .findFirst()
                     .ifPresent(beyond -> until = Math.min(until, dates.of(beyond.tick()))));
         }
-        TrendPage.Builder page = TrendPage.newBuilder().setNextUs(until < wanted ? until * TICK_US : 0);
+        TrendPage.Builder page = TrendPage.newBuilder()
+                .setIncomplete(showsAMisdatedSample)
+                .setNextUs(until < wanted ? until * TICK_US : 0);
         found.forEach((series, samples) -> page.addSeriesBuilder()
                 .setDevice(subject.device)
                 .setPoint(Role.point(series))
@@ -214,6 +221,7 @@ public final class TrendSearch {
     private long read(Volume volume) {
         String prefix = subject.device + " ";
         List<BlockOutline> index = volume.index();
+        long soundTick = MisdatedSamples.latestSoundTick(volume, dates);
         long count = 0;
         for (int at = 0; at < index.size(); at++) {
             String first = index.get(at).getFirstKey();
@@ -225,6 +233,8 @@ public final class TrendSearch {
                     if (subject.wants(stored.series())) {
                         List<TrendSample> samples = stored.samples();
                         add(samples);
+                        showsAMisdatedSample |= samples.stream()
+                                .anyMatch(sample -> sample.tick() > soundTick && dates.of(sample.tick()) < until);
                         count += samples.size();
                     }
                 }

@@ -44,6 +44,11 @@ public final class UnwrittenRecords {
                 + " MiB of records wait for it; replace the disk or give this node more heap, then start it again");
     }
 
+    /** Whether stores should encode their records at once, and let go of them. */
+    synchronized boolean isCrowded() {
+        return bytes > mostBytes / 2;
+    }
+
     public synchronized void remove(long batchBytes) {
         bytes -= batchBytes;
         addedUs.poll();

@@ -5,8 +5,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -30,6 +32,7 @@ import org.rouse.platform.Loop;
 public final class VolumeStore<T> {
     private static final int MOST_WAITING = 1 << 16;
     private static final long MOST_WAITING_BYTES = 8 << 20;
+    private static final int MOST_WAITING_READS = 1_000;
 
     private final VolumeFormat<T> format;
     private final Loop loop;
@@ -44,6 +47,9 @@ public final class VolumeStore<T> {
     private final Queue<Batch<T>> unencoded = new ConcurrentLinkedQueue<>();
 
     private final List<Runnable> awaitingShelf = new ArrayList<>();
+    /** The reads that wait for a batch whose records have been let go. */
+    private final List<Runnable> awaitingBatch = new ArrayList<>();
+
     private final Object encoding = new Object();
     private List<T> waiting = new ArrayList<>();
     /** The entries that the waiting records come from. */
@@ -61,7 +67,9 @@ public final class VolumeStore<T> {
     private int starts;
     private volatile boolean isSearchSettled = true;
 
-    private record Batch<T>(VolumeOutline outline, List<T> records, long heapBytes, List<Volume> expired) {}
+    /** The records are let go, by any thread, once the disk has them, or as soon as they are encoded if the heap is short. */
+    private record Batch<T>(
+            VolumeOutline outline, AtomicReference<@Nullable List<T>> records, long heapBytes, List<Volume> expired) {}
 
     /** All that a store has at one moment, oldest first. */
     public record Contents<T>(List<Volume> volumes, List<T> unwritten, boolean whole) {}
@@ -203,7 +211,18 @@ public final class VolumeStore<T> {
     public <R> void read(Function<Contents<T>, R> work, Consumer<@Nullable R> answer) {
         whenOpen(() -> {
             List<T> unwritten = new ArrayList<>();
-            writing.forEach(batch -> unwritten.addAll(batch.records));
+            for (Batch<T> batch : writing) {
+                List<T> records = batch.records.get();
+                if (records == null) {
+                    if (awaitingBatch.size() < MOST_WAITING_READS) {
+                        awaitingBatch.add(() -> read(work, answer));
+                    } else {
+                        loop.execute(() -> answer.accept(null));
+                    }
+                    return;
+                }
+                unwritten.addAll(records);
+            }
             unwritten.addAll(waiting);
             boolean isAll = isWhole();
             shelf.read(shelf.volumes(), volumes -> work.apply(new Contents<>(volumes, unwritten, isAll)), answer);
@@ -295,7 +314,7 @@ public final class VolumeStore<T> {
         }
         Batch<T> batch = new Batch<>(
                 outline.build(),
-                waiting,
+                new AtomicReference<>(waiting),
                 waiting.stream().mapToLong(format::heapBytes).sum(),
                 expired);
         host.unwritten().add(batch.heapBytes, loop.nowUs());
@@ -305,7 +324,13 @@ public final class VolumeStore<T> {
         range.setAfter(range.getLast());
         writing.add(batch);
         unencoded.add(batch);
-        host.background.execute(this::encodeAll);
+        if (host.unwritten().isCrowded()) {
+            // This holds a replay to the pace of the encoding. It may not yield the loop before its end.
+            encodeAll();
+            writing.forEach(encoded -> encoded.records.set(null));
+        } else {
+            host.background.execute(this::encodeAll);
+        }
     }
 
     /** Batches reach the disk in order, whichever thread comes first. */
@@ -325,12 +350,13 @@ public final class VolumeStore<T> {
                 });
             }
             for (Batch<T> batch = unencoded.peek(); batch != null; batch = unencoded.peek()) {
-                long heapBytes = batch.heapBytes;
-                shelf.write(
-                        Volume.Draft.of(batch.outline.toBuilder(), format.encode(batch.records)), (volume, failure) -> {
-                            host.unwritten().remove(heapBytes);
-                            written(volume, failure);
-                        });
+                Batch<T> given = batch;
+                List<T> records = Objects.requireNonNull(batch.records.get());
+                shelf.write(Volume.Draft.of(batch.outline.toBuilder(), format.encode(records)), (volume, failure) -> {
+                    given.records.set(null);
+                    host.unwritten().remove(given.heapBytes);
+                    written(volume, failure);
+                });
                 unencoded.remove();
             }
         }
@@ -346,6 +372,9 @@ public final class VolumeStore<T> {
         loop.execute(() -> {
             shelf.expire(writing.remove().expired);
             shelf.add(volume);
+            List<Runnable> reads = List.copyOf(awaitingBatch);
+            awaitingBatch.clear();
+            reads.forEach(Runnable::run);
         });
     }
 }

@@ -2,9 +2,11 @@ package org.rouse.coordinator.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -12,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.volumes.LoneStore;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.AuditPage;
 import org.rouse.messages.proto.AuditQuery;
@@ -87,15 +88,28 @@ class AuditStoreTest {
     }
 
     @Test
-    @KnownBug(name = "large-audit-fills-the-heap-at-a-restart", failsWith = "the records in the heap")
     void aReplayKeepsNoMoreRecordsThanTheHeapHolds() {
+        List<WeakReference<AuditRecord>> given = new ArrayList<>();
         for (int entry = 1; entry <= 400; entry++) {
-            lone.apply(List.of(record(entry, "x".repeat(50_000))));
+            AuditRecord record = record(entry, "x".repeat(50_000));
+            given.add(new WeakReference<>(record));
+            lone.apply(List.of(record));
         }
+        System.gc();
 
-        long bytes = lone.read(all ->
-                all.unwritten().stream().mapToLong(new AuditFormat()::heapBytes).sum());
+        long bytes = given.stream()
+                .flatMap(kept -> Stream.ofNullable(kept.get()))
+                .mapToLong(new AuditFormat()::heapBytes)
+                .sum();
         assertThat(bytes).as("the records in the heap").isLessThan(64 << 20);
+
+        List<Long> oldestUs = new ArrayList<>();
+        lone.store.read(
+                all -> AuditSearch.page(all, AuditQuery.getDefaultInstance()),
+                page -> oldestUs.add(Objects.requireNonNull(page).getRecords(0).getAtUs()));
+        lone.clock.advance(1_000_000);
+        assertThat(oldestUs).as("a read that began before the disk had them").containsExactly(1L);
+        assertThat(all(AuditQuery.newBuilder())).hasSize(400);
     }
 
     @Test

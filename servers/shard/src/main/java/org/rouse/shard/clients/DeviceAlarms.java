@@ -30,6 +30,7 @@ import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Served;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
+import org.rouse.shard.state.SafetyNeeds;
 
 /** The alarms about cells, devices, and the safety rules that need them. Trouble with a whole cell is one alarm. */
 final class DeviceAlarms {
@@ -76,7 +77,7 @@ final class DeviceAlarms {
         context.batteryAdmission()
                 .overspending()
                 .forEach((device, spending) -> alarms.add(overspending(device, spending)));
-        for (SafetyRule rule : context.plan().source().getSafetyRulesList()) {
+        for (SafetyRule rule : SafetyNeeds.in(context.plan().source())) {
             List<String> unfit = rule.getDevicesList().stream()
                     .filter(device -> !explained.contains(device) && isUnfit(device))
                     .toList();
@@ -217,7 +218,7 @@ final class DeviceAlarms {
 
     private String safetyRulesOf(List<String> devices) {
         Set<String> lost = new HashSet<>(devices);
-        long rules = context.plan().source().getSafetyRulesList().stream()
+        long rules = SafetyNeeds.in(context.plan().source()).stream()
                 .filter(rule -> rule.getDevicesList().stream().anyMatch(lost::contains))
                 .count();
         return rules == 0 ? "" : "; safety rules that need it: " + rules;

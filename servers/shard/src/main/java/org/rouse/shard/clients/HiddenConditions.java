@@ -7,6 +7,7 @@ import org.rouse.rules.Fitness;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
+import org.rouse.shard.state.SafetyNeeds;
 import org.rouse.shard.state.ShardState;
 
 /**
@@ -31,7 +32,7 @@ final class HiddenConditions {
                         && anyIsOutOfReach(state.plan().namesIn(subject));
             case "unheard" -> anyIsOutOfReach(state.plan().namesIn(subject));
             case "safety" ->
-                state.plan().source().getSafetyRulesList().stream()
+                SafetyNeeds.in(state.plan().source()).stream()
                         .filter(rule -> rule.getName().equals(subject))
                         .flatMap(rule -> rule.getDevicesList().stream())
                         .map(device -> HealthFacts.shown(state, device))

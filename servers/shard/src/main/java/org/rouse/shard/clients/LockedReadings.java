@@ -11,6 +11,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.state.Plan;
+import org.rouse.shard.state.SafetyNeeds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -55,7 +56,7 @@ final class LockedReadings {
 
     private static boolean isVital(Plan plan, String device, Tuple reading) {
         return plan.role(device, reading) == PointSpec.Role.SENSOR
-                && (plan.source().getSafetyRulesList().stream()
+                && (SafetyNeeds.in(plan.source()).stream()
                                 .anyMatch(rule -> rule.getDevicesList().contains(device))
                         || plan.limitsOn(device).stream()
                                 .anyMatch(limit -> reading.get(0).equals(Value.of(limit.getPoint()))));

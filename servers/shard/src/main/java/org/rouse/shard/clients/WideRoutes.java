@@ -16,6 +16,7 @@ import org.rouse.shard.state.AlarmPolicies;
 import org.rouse.shard.state.Excursions;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.RaisedAlarms;
+import org.rouse.shard.state.SafetyNeeds;
 
 /**
  * A dead cell, a stopped building or a full list has one alarm in place of many. So that alarm goes, and escalates, to all who would have had one of
@@ -104,7 +105,7 @@ final class WideRoutes {
                                 OF_A_DEVICE.stream().map(kind -> alarm(kind, device)),
                                 plan.limitsOn(device).stream()
                                         .map(limit -> alarm(Excursions.ALARM_KIND, limit.getName())))),
-                plan.source().getSafetyRulesList().stream()
+                SafetyNeeds.in(plan.source()).stream()
                         .filter(rule -> rule.getDevicesList().stream().anyMatch(devices::contains))
                         .map(rule -> alarm("safety", rule.getName())));
     }

@@ -39,7 +39,7 @@ public final class FactRecorder {
     }
 
     public TrendDates trendDates() {
-        return new TrendDates(trends.clock().stretches(), trends.clock().nowTick());
+        return new TrendDates(trends.clock().stretches(), trends.clock().nowTick(), steadyUs);
     }
 
     /** By how much the times of new samples are ahead of the date. */

@@ -21,23 +21,26 @@ import org.rouse.shard.proto.TrendTimes.Stretch;
  */
 public final class TrendDates {
     /** For a date that has never been set back. */
-    public static final TrendDates AS_RECORDED = new TrendDates(List.of(), 0);
+    public static final TrendDates AS_RECORDED = new TrendDates(List.of(), 0, 0);
 
     private static final long UNBOUNDED = Long.MAX_VALUE / 4;
     private static final long ROUNDING_TICKS = 3;
+    private static final long DRIFTS_BY_ONE_IN = 1_000;
 
     /** Over a longer stretch a clock may have drifted, so only its ends are moved. */
     private static final long SETTLED_TICKS = DAY_US / TICK_US;
 
     private final List<Stretch> stretches;
     private final long nowTick;
+    private final long steadyUs;
 
     /** The dates of some ticks. Those between are spread evenly. */
     private final TreeMap<Long, Long> knots = new TreeMap<>();
 
     private record Span(long from, long until) {}
 
-    TrendDates(List<Stretch> stretches, long nowTick) {
+    TrendDates(List<Stretch> stretches, long nowTick, long steadyUs) {
+        this.steadyUs = steadyUs;
         this.stretches = stretches;
         this.nowTick = nowTick;
         int last = stretches.size() - 1;
@@ -88,6 +91,12 @@ public final class TrendDates {
     /** That of the last entry. */
     public long latest() {
         return of(nowTick);
+    }
+
+    /** The latest tick that can be right for a sample which had been logged by this steady time. */
+    public long latestTickAt(long loggedSteadyUs) {
+        long passedTicks = Math.max(0, steadyUs - loggedSteadyUs) / TICK_US;
+        return nowTick == 0 ? UNBOUNDED : nowTick - passedTicks + passedTicks / DRIFTS_BY_ONE_IN;
     }
 
     /** Whether an earlier clock gave samples this date or later ones. */

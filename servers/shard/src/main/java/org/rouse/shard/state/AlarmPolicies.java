@@ -36,8 +36,7 @@ public final class AlarmPolicies {
 
     public static AlarmPolicySpec of(Alarm alarm, BuildingPlan plan) {
         boolean isOfASafetyRule = alarm.getKind().equals(RaisedAlarms.KIND)
-                && plan.getSafetyRulesList().stream()
-                        .anyMatch(rule -> rule.getName().equals(alarm.getSubject()));
+                && SafetyNeeds.in(plan).stream().anyMatch(rule -> rule.getName().equals(alarm.getSubject()));
         AlarmPolicySpec.Builder policy = AlarmPolicySpec.newBuilder()
                 .setSeverity((isOfASafetyRule ? Severity.CRITICAL : Severity.usual(alarm.getKind())).toString())
                 .setRoute(USUAL_ROUTE);

@@ -202,7 +202,7 @@ public final class Excursions {
             if (side.isNormal(limit, reading.value)) {
                 state.alarms.end(Set.of(alarm.getId()), listener);
             } else if (alarm.getUnconfirmed()) {
-                state.alarms.confirm(alarm, alarm.getText().endsWith(" read " + reading.value + breach));
+                state.alarms.confirm(alarm);
             }
         } else if (known != null && (reading.takenUs >= known.getDueSteadyUs() || limit.getDelayMs() == 0)) {
             if (side.isNormal(limit, reading.value)) {

@@ -323,10 +323,9 @@ public final class RaisedAlarms {
         }
     }
 
-    /** The first reading since a restore is beyond the limit too. If it is another one, that may be a new excursion, which calls people again. */
-    void confirm(Alarm restored, boolean isTheSameReading) {
-        Alarm.Builder alarm = restored.toBuilder().clearUnconfirmed();
-        put((isTheSameReading ? alarm : alarm.clearAcknowledged()).build());
+    /** The first reading since a restore is beyond the limit too. Even an equal one may be of a new excursion, which calls people again. */
+    void confirm(Alarm restored) {
+        put(restored.toBuilder().clearUnconfirmed().clearAcknowledged().build());
     }
 
     private long count(Alarm given, int room, int factVersion) {

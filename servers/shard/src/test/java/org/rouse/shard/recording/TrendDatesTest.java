@@ -74,6 +74,6 @@ class TrendDatesTest {
     }
 
     private TrendDates dates() {
-        return new TrendDates(clock.stretches(), clock.nowTick());
+        return new TrendDates(clock.stretches(), clock.nowTick(), 0);
     }
 }
