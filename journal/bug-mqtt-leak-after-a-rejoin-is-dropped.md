@@ -10,6 +10,8 @@
 
 An independent test of the first fix still lost the leak if the device joined twice, so that two messages had the counter 0, or if a message under the same stamp also moved an actuator. Those now end the reading too.
 
-**Still open.** If a bridge's clock is set back to before its last report, and is then wrong, its messages are dropped and the old reading stands until its age is up. Ending the reading was not tried: a bridge that sends live reports before its backlog would raise `fault` for each sensor. The case's variant `set-back` is an expected failure.
+So does a live message from a bridge whose clock has been set back, whether or not the connection broke before it.
 
-**Tests.** The case of this name, and `MqttPortTest.aMessageThatMayBeNewEndsOnlyTheReadingsThatItContradicts` and `aSecondMessageUnderOneStampEndsTheReadingThatItContradicts`.
+**Cost.** A bridge that sends live reports before its backlog looks like one whose clock was set back. Each sensor that its backlog contradicts raises `fault` until its next report.
+
+**Tests.** The case of this name, and `MqttPortTest.aMessageThatMayBeNewEndsOnlyTheReadingsThatItContradicts`, `aSecondMessageUnderOneStampEndsTheReadingThatItContradicts` and `aMessageFromABridgeWhoseClockWasSetBackEndsTheReadingThatItContradicts`.

@@ -6,6 +6,6 @@
 
 **Cause.** A gateway cannot start without its disk. `Calm` allows for that until the end of the hang in which it started, and does not join the next hang to it.
 
-**Open.** The mistake is the judge's. It should join hangs that overlap before it classes them.
+**Fix.** `Calm` joins hangs that overlap before it classes them. Hangs with any time between them stay apart.
 
-**Test.** `PlantJudgeTest.twoHangsOfTheDiskThatOverlapExcuseWhatOneWould`, an expected failure.
+**Tests.** `PlantJudgeTest.twoHangsOfTheDiskThatOverlapExcuseWhatOneWould` and `aHangThatBeginsAfterTheGatewayHasHadItsDiskExcusesNoLateEndOfAHold`.

@@ -119,13 +119,12 @@ final class DeviceReports {
             endReadingsOtherThan(values);
         } else {
             kind = noteEchoes(values);
-            // It may be a second transmission in one tick of the stamp, or the first after another join.
-            if (stamp.equals(newest) || !stamp.isTime() || stamp.isPresent(wallUs)) {
-                endReadingsOtherThan(values);
-            }
+            // It may be a second transmission in one tick of the stamp, or the first after a join or a step of the
+            // clock.
+            endReadingsOtherThan(values);
         }
         if (kind == Kind.FIRST && before == null) {
-            endWhatIsContradicted(stamp, values);
+            endReadingsOtherThan(values);
         }
         justBefore = values;
         if (stamp != null) {

@@ -153,6 +153,21 @@ class MqttPortTest {
         assertThat(read()).contains("1=\"NaN\"");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aMessageFromABridgeWhoseClockWasSetBackEndsTheReadingThatItContradicts(int breaks) {
+        publish("{'n':1800000000,'t':1,'state':'OFF'}");
+        connections += breaks;
+        publish("{'n':1799999400,'t':1,'state':'ON'}");
+        assertThat(read()).contains("1=1").doesNotContain("2=false", "2=true");
+
+        publish("{'n':1799999401,'t':2}");
+        assertThat(read()).contains("1=\"NaN\"");
+
+        publish("{'n':1800000001,'t':3,'state':'ON'}");
+        assertThat(read()).isEqualTo("{1=3, 2=true}");
+    }
+
     @Test
     void aBacklogIsAsOldAsItsTimeStampsSay() {
         publish("{'n':1799999800,'t':1}", "{'n':1799999900,'t':2}");

@@ -1,6 +1,8 @@
 package org.rouse.simulation.wired;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.rouse.simulation.wired.PlantHistory.Trouble;
 
@@ -23,6 +25,7 @@ final class Calm {
         history.troubles.stream()
                 .filter(trouble -> trouble.touches(device, 0, PlantHistory.NEVER))
                 .forEach(troubles::add);
+        joinOverlappingHangs();
         List<Trouble> all = List.copyOf(troubles);
         troubles.replaceAll(trouble ->
                 trouble.kind() == Trouble.Kind.HUNG_DISK && all.stream().anyMatch(other -> needsTheDisk(other, trouble))
@@ -33,6 +36,22 @@ final class Calm {
                         showing.device().equals(device) && showing.health().equals("override"))
                 .forEach(showing ->
                         troubles.add(new Trouble(Trouble.Kind.OUTAGE, device, showing.atUs(), showing.atUs())));
+    }
+
+    /** The disk does not answer between two such hangs, so they are one. */
+    private void joinOverlappingHangs() {
+        List<Trouble> hangs = troubles.stream()
+                .filter(trouble -> trouble.kind() == Trouble.Kind.HUNG_DISK)
+                .sorted(Comparator.comparingLong(Trouble::fromUs))
+                .toList();
+        troubles.removeAll(hangs);
+        ArrayDeque<Trouble> joined = new ArrayDeque<>();
+        for (Trouble hang : hangs) {
+            Trouble first =
+                    (!joined.isEmpty() && hang.fromUs() < joined.getLast().toUs()) ? joined.removeLast() : hang;
+            joined.add(new Trouble(first.kind(), first.device(), first.fromUs(), Math.max(first.toUs(), hang.toUs())));
+        }
+        troubles.addAll(joined);
     }
 
     /** A gateway cannot start, rejoin, report an override or write after a restart without its disk, so these last as long as it hangs. */

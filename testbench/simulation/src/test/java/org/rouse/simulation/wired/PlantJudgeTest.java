@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.simulation.wired.PlantHistory.Command;
 import org.rouse.simulation.wired.PlantHistory.Move;
 import org.rouse.simulation.wired.PlantHistory.Part;
@@ -126,7 +125,6 @@ class PlantJudgeTest {
     }
 
     @Test
-    @KnownBug(name = "overlapping-hangs-mislead-the-judge", failsWith = "the findings after two hangs")
     void twoHangsOfTheDiskThatOverlapExcuseWhatOneWould() {
         trouble(Kind.HUNG_DISK, 12, 20);
         trouble(Kind.HUNG_DISK, 19, 50);
@@ -135,6 +133,17 @@ class PlantJudgeTest {
         written(50.1, 20);
 
         assertThat(broken()).as("the findings after two hangs").isEmpty();
+    }
+
+    @Test
+    void aHangThatBeginsAfterTheGatewayHasHadItsDiskExcusesNoLateEndOfAHold() {
+        trouble(Kind.HUNG_DISK, 12, 20);
+        trouble(Kind.HUNG_DISK, 25, 50);
+        history.troubles.add(new Trouble(Kind.OUTAGE, null, us(12), us(12.5)));
+        holdStands(10, 80, 5);
+        written(50.1, 20);
+
+        assertThat(broken()).containsExactly("settles");
     }
 
     @Test
