@@ -6,6 +6,7 @@
 
 **Cause.** Sample times never go back, and the gateway's start is a sample. So all the reports are dated at that start.
 
-**Open.** No fix has been tried. A sample needs a way to be older than the start before it, in the gateway's messages and in the log.
+**Open.** No fix has been tried. The gateway would have to number its start only with the first report, and date it so, which needs a device clock that reaches back before the process.
+After a reconnection the device must also stay `silent` until it reports, since a backlog can come at any time.
 
 **Tests.** The case of this name, as an expected failure.

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -24,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.WrittenOutputs;
+import org.rouse.platform.Loop;
 import org.rouse.proxy.Actuator.Cause;
 import org.rouse.proxy.Actuator.Changed;
 import org.rouse.proxy.Actuator.Command;
@@ -73,16 +73,11 @@ final class Outputs {
     record Line(int point, @Nullable Command command, boolean replacesATimedHold) {}
 
     /** What the shard has logged stands in for whatever the disk lacks. */
-    Outputs(
-            Equipment equipment,
-            EquipmentStore store,
-            List<KnownOutput> logged,
-            LongSupplier wallUs,
-            Runnable onSaved) {
+    Outputs(Equipment equipment, EquipmentStore store, List<KnownOutput> logged, Loop clocks, Runnable onSaved) {
         this.equipment = equipment;
         WrittenOutputs stored = store.readOutputs();
-        signals = new Signals(equipment, stored, wallUs);
-        doubts = new DoubtfulStops(wallUs);
+        signals = new Signals(equipment, stored, clocks);
+        doubts = new DoubtfulStops(clocks);
         reports = new OutputReports(equipment);
         file = new OutputFile(store, this::contents, onSaved);
         adopting = stored.getAdopting();

@@ -4,10 +4,10 @@ import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.WrittenOutputs;
+import org.rouse.platform.Loop;
 import org.rouse.proxy.Equipment.Signal;
 import org.rouse.tuples.Value;
 
@@ -16,13 +16,15 @@ final class Signals {
     private static final BigDecimal TWO = BigDecimal.valueOf(2);
 
     private final Equipment equipment;
-    private final LongSupplier wallUs;
+    private final Loop clocks;
     private final List<Integer> points;
     private final Map<Integer, Dated> last = new HashMap<>();
     /** An uptime is stored only when it has fallen or doubled, or each reading would cost a sync. */
     private final Map<Integer, Dated> stored = new HashMap<>();
 
     private final Map<Integer, Long> readIn = new HashMap<>();
+    /** When this process took the last readings, on the steady clock. */
+    private final Map<Integer, Long> readUs = new HashMap<>();
 
     /** A reading with its time since 1970, which is zero unless it is an uptime's. */
     record Dated(Value value, long wallUs) {}
@@ -35,8 +37,8 @@ final class Signals {
 
     record BackFromLocal() implements News {}
 
-    Signals(Equipment equipment, WrittenOutputs file, LongSupplier wallUs) {
-        this.wallUs = wallUs;
+    Signals(Equipment equipment, WrittenOutputs file, Loop clocks) {
+        this.clocks = clocks;
         this.equipment = equipment;
         points = equipment.where(point -> point.signal() != Signal.NONE);
         for (int point : points) {
@@ -80,7 +82,7 @@ final class Signals {
             return null;
         }
         boolean wasLocal = isLocal();
-        Dated now = new Dated(value, kindOf(point) == Signal.UPTIME ? wallUs.getAsLong() : 0);
+        Dated now = new Dated(value, kindOf(point) == Signal.UPTIME ? clocks.wallUs() : 0);
         Dated before = last.put(point, now);
         boolean restarted = before != null
                 && switch (kindOf(point)) {
@@ -89,10 +91,12 @@ final class Signals {
                     case RESTARTS -> !value.equals(before.value);
                     default -> false;
                 };
+        readUs.put(point, clocks.nowUs());
         Dated onDisk = stored.get(point);
         if (kindOf(point) != Signal.UPTIME
                 || restarted
                 || onDisk == null
+                || onDisk.wallUs == 0
                 || number(value).compareTo(number(onDisk.value)) < 0
                 || number(value).compareTo(number(onDisk.value).multiply(TWO)) > 0) {
             stored.put(point, now);
@@ -112,7 +116,10 @@ final class Signals {
 
     private boolean mayHaveRunOver(int point, Dated before, Dated now) {
         ReadbackCheck counter = equipment.point(point).readbackCheck();
+        Long beforeUs = readUs.get(point);
+        // The date may have been stepped, and the steady clock stands still while a machine is suspended.
         return counter.isAboutToWrap(before.value)
+                || (beforeUs != null && counter.wrapsTo(before.value, now.value, (clocks.nowUs() - beforeUs) / 1e6))
                 || (before.wallUs != 0 && counter.wrapsTo(before.value, now.value, (now.wallUs - before.wallUs) / 1e6));
     }
 

@@ -97,7 +97,7 @@ final class WiredDevice {
         this.random = random;
         store = new WatchedStore(files, loop, this::diskHangs);
         this.equipment = equipment;
-        outputs = new Outputs(equipment, store, logged, loop::wallUs, () -> turn(() -> {}));
+        outputs = new Outputs(equipment, store, logged, loop, () -> turn(() -> {}));
         lease = new WriteLease(loop, shard);
         driver = new Driver(equipment, loop, port, outputs, lease, round -> turn(() -> surveyed(round)));
         board = new WiredBoard(equipment, loop, driver, store, this::flashWritten);

@@ -215,6 +215,40 @@ class TakingBackTest {
         assertThat(rig.writes).as("the writes to a stopped fan").isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000_000L, 3_600_000_000L})
+    void anUptimeThatRunsOverInASilenceIsNoRestartThoughTheDateIsStepped(long stepUs) {
+        runWith(Signal.UPTIME, Value.of(65_000));
+        rig.answers = false;
+        rig.pass(600_000);
+        rig.dateAheadUs = stepUs;
+        rig.registers[SPEED] = 0;
+        rig.probe = Value.of(64);
+        rig.answers = true;
+        rig.pass(5_000);
+
+        assertThat(rig.writes).isEmpty();
+    }
+
+    @Test
+    void anUptimeThatAnEarlierReleaseSavedWithNoDateGetsOneAtItsNextReading() {
+        runWith(Signal.UPTIME, Value.of(65_000));
+        rig.outputs = rig.outputs.toBuilder()
+                .putSignals(
+                        "probe",
+                        rig.outputs.getSignalsOrThrow("probe").toBuilder()
+                                .clearReadWallUs()
+                                .build())
+                .build();
+        rig.restart();
+        rig.pass(2_000);
+        rig.kill();
+        rig.pass(600_000);
+        stopWhileTheGatewayIsDown(64);
+
+        assertThat(rig.writes).isEmpty();
+    }
+
     @Test
     @KnownBug(name = "panel-change-after-a-restart-is-overwritten", failsWith = "the speed that was set at the panel")
     void aSpeedThatIsSetAtThePanelAfterARestartThatIsStillUnreadIsLeftAlone() {

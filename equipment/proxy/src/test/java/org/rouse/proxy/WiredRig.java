@@ -87,6 +87,7 @@ final class WiredRig {
     /** Of the writes. */
     final List<Port.Urgency> urgencies = new ArrayList<>();
 
+    long dateAheadUs;
     boolean diskHangs;
     int ceiling = Integer.MAX_VALUE;
     int requests;
@@ -367,7 +368,7 @@ final class WiredRig {
 
         @Override
         public long wallUs() {
-            return clock.wallUs();
+            return clock.wallUs() + dateAheadUs;
         }
 
         @Override
