@@ -87,6 +87,11 @@ public final class RouseClient {
 
     /** Waits for the outcome. A commit's parts may still be pending. */
     public Answer submit(Transaction transaction) {
+        return submit(transaction, Duration.ZERO);
+    }
+
+    /** For a request that was first made this long ago, so that it cannot undo a {@code safety} command of that time. */
+    public Answer submit(Transaction transaction, Duration age) {
         long deadlineMs = transaction.deadline().toMillis();
         long startedNs = System.nanoTime();
         return failover.run(transaction.deadline(), server -> {
@@ -95,8 +100,8 @@ public final class RouseClient {
             long leftMs = Math.max(Math.min(deadlineMs, LEAST_DEADLINE_MS), deadlineMs - spentMs);
             Submission body = new Submission(transaction.key(), transaction.lines(), leftMs, transaction.priority());
             HttpURLConnection attempt = server.open("POST", "/v1/transactions", TRY);
-            attempt.setRequestProperty(
-                    "Rouse-Age-Ms", Long.toString(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNs)));
+            long ageMs = age.plusNanos(System.nanoTime() - startedNs).toMillis();
+            attempt.setRequestProperty("Rouse-Age-Ms", Long.toString(Math.min(ageMs, Integer.MAX_VALUE)));
             return exchange(attempt, Json.write(body), Answer.class);
         });
     }

@@ -53,8 +53,8 @@ final class FrontEndWrites {
 
     /** The way to the cluster. It answers on the loop. */
     interface Submitter {
-        /** Runs a transaction on a device. It starts none after {@code untilUs}. */
-        void submit(Transaction transaction, String why, long untilUs, Consumer<Fate> then);
+        /** Runs a transaction on a device, for a write that came at {@code cameUs}. It starts none after {@code untilUs}. */
+        void submit(Transaction transaction, String why, long cameUs, long untilUs, Consumer<Fate> then);
 
         /** Makes sure that a transaction of unknown outcome has ended or never starts, however long that takes. */
         void settle(Transaction transaction, Runnable then);
@@ -79,6 +79,7 @@ final class FrontEndWrites {
         final WriteProperty write;
         final Consumer<Optional<BacnetError>> answer;
         final ServedPoint point;
+        final long cameUs;
 
         @Nullable
         Transaction transaction;
@@ -93,11 +94,17 @@ final class FrontEndWrites {
 
         Loop.Timer forgetting = () -> {};
 
-        Order(Invocation invocation, WriteProperty write, Consumer<Optional<BacnetError>> answer, ServedPoint point) {
+        Order(
+                Invocation invocation,
+                WriteProperty write,
+                Consumer<Optional<BacnetError>> answer,
+                ServedPoint point,
+                long cameUs) {
             this.invocation = invocation;
             this.write = write;
             this.answer = answer;
             this.point = point;
+            this.cameUs = cameUs;
         }
 
         /** While the outcome is unknown nothing is said, since an error would mean that nothing changed. */
@@ -155,7 +162,7 @@ final class FrontEndWrites {
                     return;
                 }
             }
-            order = new Order(invocation, write, answer, point);
+            order = new Order(invocation, write, answer, point, loop.nowUs());
             order.transaction = beforeRestart;
             remembered.put(invocation, order);
             forgetLater(order);
@@ -268,17 +275,18 @@ final class FrontEndWrites {
         }
         order.transaction = transaction;
         recent.save(isRemembered(order) ? order.invocation.fileName() : null, order.write, transaction);
-        submitter.submit(transaction, "a BACnet write from " + order.invocation.client, order.untilUs, fate -> {
-            if (fate == Fate.UNKNOWN) {
-                settle(transaction);
-            } else {
-                recent.settled(transaction);
-            }
-            if (fate == Fate.COMMITTED) {
-                slots.committed(order.point, order.write);
-            }
-            endFirst(queue, device, fate);
-        });
+        submitter.submit(
+                transaction, "a BACnet write from " + order.invocation.client, order.cameUs, order.untilUs, fate -> {
+                    if (fate == Fate.UNKNOWN) {
+                        settle(transaction);
+                    } else {
+                        recent.settled(transaction);
+                    }
+                    if (fate == Fate.COMMITTED) {
+                        slots.committed(order.point, order.write);
+                    }
+                    endFirst(queue, device, fate);
+                });
     }
 
     private void settle(Transaction transaction) {

@@ -73,7 +73,8 @@ class SiteDeviceServerTest {
                 Set.of("10.0.0.5", "10.0.0.6"),
                 new FrontEndWrites.Submitter() {
                     @Override
-                    public void submit(Transaction transaction, String why, long untilUs, Consumer<Fate> then) {
+                    public void submit(
+                            Transaction transaction, String why, long cameUs, long untilUs, Consumer<Fate> then) {
                         submitted.add(transaction);
                         running.add(then);
                     }

@@ -6,6 +6,7 @@ const VALUES = new Set(['value', 'base', 'standing', 'declared', 'min', 'mean', 
 /** The coordinator that served the page, under whatever path a proxy has put it. */
 export const HOME = '..';
 let inUse = HOME;
+let isOld = false;
 
 export class Unanswered extends Error {
   message = 'This coordinator does not answer, so what you see is old.';
@@ -24,7 +25,16 @@ export const isPassing = failure => failure instanceof Unanswered || failure.sta
 export const isSignedIn = () => sessionStorage.getItem(KEY) !== null;
 export const forgetToken = () => sessionStorage.removeItem(KEY);
 export const serverInUse = () => inUse;
-export const useServer = url => { inUse = url; };
+
+export function useServer(url, status) {
+  inUse = url;
+  noteRelease(status);
+}
+
+/** Takes the status of the coordinator in use. */
+export function noteRelease({node, coordinators}) {
+  isOld = coordinators.some(({name, release}) => name === node && release === '0.4.0');
+}
 
 export function signIn(token) {
   if (!/^[!-~]{1,4000}$/.test(token)) {
@@ -38,9 +48,15 @@ export function get(path, query = {}, server = inUse) {
   return send(`${server}/v1/${path}?${new URLSearchParams(given)}`, {}, {});
 }
 
-/** Tries that bear one `orderKey` are obeyed once. `ageMs` is the time since a transaction's first try. */
-export const post = (path, body, orderKey, ageMs) => send(`${inUse}/v1/${path}`, {method: 'POST', body: withLongNumbers(body)},
-  {'rouse-by-hand': 'true', ...orderKey && {'rouse-order': orderKey}, ...ageMs > 0 && {'rouse-age-ms': ageMs}});
+/**
+ * Tries that bear one `orderKey` are obeyed once. `ageMs` is the time since a transaction's first try.
+ * A coordinator of release 0.4.0 takes no request that has those, or the field `shown`.
+ */
+export function post(path, body, orderKey, ageMs) {
+  const guards = !isOld && {...orderKey && {'rouse-order': orderKey}, ...ageMs > 0 && {'rouse-age-ms': ageMs}};
+  return send(`${inUse}/v1/${path}`, {method: 'POST', body: withLongNumbers(isOld ? {...body, shown: undefined} : body)},
+    {'rouse-by-hand': 'true', ...guards});
+}
 
 async function send(url, options, headers) {
   const token = isSignedIn() && {authorization: `Bearer ${sessionStorage.getItem(KEY)}`};

@@ -1,6 +1,6 @@
 // Remembers where the other coordinators serve the API, and goes on at one of them when this one no longer answers.
 
-import {get, HOME, serverInUse, useServer} from './api.js';
+import {get, HOME, noteRelease, serverInUse, useServer} from './api.js';
 import {tag} from './dom.js';
 
 const MOST_ASKED = 32;
@@ -13,6 +13,7 @@ export const consoleLink = (name, url) => /^https?:\/\//.test(url ?? '')
 
 /** One that is cut off takes all the others for down, and may no longer know their addresses. */
 export function remember(status) {
+  noteRelease(status);
   if (!status.cut_off) {
     urls.clear();
   }
@@ -23,8 +24,8 @@ export function remember(status) {
 /** Moves to the first other coordinator that answers and is not cut off, and tells whether there was one. */
 export function moveOn() {
   const others = [HOME, ...[...urls.values()].sort().slice(0, MOST_ASKED)].filter(url => url !== serverInUse());
-  moving ??= Promise.any(others.map(async url => (await get('status', {}, url)).cut_off ? Promise.reject() : url))
-    .then(useServer).then(() => true, () => false).finally(() => { moving = null; });
+  moving ??= Promise.any(others.map(url => get('status', {}, url).then(status => status.cut_off ? Promise.reject() : {url, status})))
+    .then(({url, status}) => useServer(url, status)).then(() => true, () => false).finally(() => { moving = null; });
   return moving;
 }
 
