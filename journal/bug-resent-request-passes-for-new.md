@@ -16,5 +16,5 @@ So do those that are retried through an outage of all coordinators whose length 
 
 ## A limit
 
-In one run a request lies unread in the socket of a frozen coordinator, or is sent again with no age, while a `safety` put commits. In the other it is first sent after the put. The cluster reads the same bytes at the same time,
-so such a request counts from when it is read.
+In one run a request is sent again with no age, after a `safety` put commits. In the other it is first sent after the put. The cluster reads the same bytes at the same time,
+so such a request counts from when it is read. A frozen coordinator [is another matter](bug-frozen-node-renews-a-request.md).

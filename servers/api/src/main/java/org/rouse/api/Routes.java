@@ -64,7 +64,8 @@ final class Routes {
     }
 
     Router router(Vertx vertx) {
-        Function<Call, TransactionRoutes> transactions = call -> new TransactionRoutes(gate.clusterFor(call), metrics);
+        Function<Call, TransactionRoutes> transactions =
+                call -> new TransactionRoutes(gate.clusterFor(call), metrics, late.unread);
         Function<Call, BagRoutes> bags = call -> new BagRoutes(gate.clusterFor(call));
         Function<Call, AdminRoutes> admin = call -> new AdminRoutes(gate.clusterFor(call));
         Function<Call, ExplanationRoutes> explanations = call -> new ExplanationRoutes(gate.clusterFor(call));

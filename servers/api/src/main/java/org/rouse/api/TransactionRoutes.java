@@ -55,8 +55,10 @@ final class TransactionRoutes {
 
     private final Coordinator coordinator;
     private final Metrics metrics;
+    private final UnreadTime unread;
 
-    TransactionRoutes(Coordinator coordinator, Metrics metrics) {
+    TransactionRoutes(Coordinator coordinator, Metrics metrics, UnreadTime unread) {
+        this.unread = unread;
         this.coordinator = coordinator;
         this.metrics = metrics;
     }
@@ -111,6 +113,7 @@ final class TransactionRoutes {
     }
 
     private void submit(Call call, TokenGrant token, RequestFields fields, String lines, String setting) {
+        long arrivedNs = unread.earliestArrivalNs();
         long receivedNs = System.nanoTime();
         Priority priority = fields.choice("priority", Priority.NORMAL);
         if (priority == Priority.SAFETY && !token.safety()) {
@@ -129,7 +132,7 @@ final class TransactionRoutes {
                 .setDeadlineMs((int) deadlineMs)
                 .setUrgency(Protos.urgency(priority));
         Supplier<List<Line>> parse = () -> RuleText.parseLinesOf(token.owner(), lines);
-        Consumer<List<Line>> then = parsed -> passOn(call, fields, submit, parsed, receivedNs);
+        Consumer<List<Line>> then = parsed -> passOn(call, fields, submit, parsed, arrivedNs, receivedNs);
         if (lines.length() <= PARSED_AT_ONCE_CHARS || priority == Priority.SAFETY) {
             then.accept(parse.get());
         } else {
@@ -142,7 +145,13 @@ final class TransactionRoutes {
         }
     }
 
-    private void passOn(Call call, RequestFields fields, Submit.Builder submit, List<Line> parsed, long receivedNs) {
+    private void passOn(
+            Call call,
+            RequestFields fields,
+            Submit.Builder submit,
+            List<Line> parsed,
+            long arrivedNs,
+            long receivedNs) {
         TokenGrant token = call.token();
         nameOwner(token, parsed, submit);
         if (fields.has("shown")) {
@@ -157,7 +166,7 @@ final class TransactionRoutes {
         }
         Buildings.all(coordinator);
         submit.setAgeMs(
-                (int) Math.min(statedAgeMs(call) + (System.nanoTime() - receivedNs) / 1_000_000, Integer.MAX_VALUE));
+                (int) Math.min(statedAgeMs(call) + (System.nanoTime() - arrivedNs) / 1_000_000, Integer.MAX_VALUE));
         ShardRequest.Builder request = ShardRequest.newBuilder()
                 .setSubmit(submit)
                 .setMostBytes(
