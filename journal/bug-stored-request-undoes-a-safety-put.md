@@ -1,19 +1,15 @@
-# A stored request that waited for a token undid a safety put
+# A stored request that waits for a token undoes a safety put
 
 **Found by** an independent test of [the fix for old events](bug-old-event-undoes-a-safety-put.md), on real processes, with no fault.
 
 **Showed.** A rule's `when` takes a request from one store bag and a token from another. The request came while the token was lent, a `safety` put shut the gas, and the token's return opened it. It showed in twelve of twelve rules.
-A superseded request was also served in its rule's next match, or after an edit.
 
-**Cause.** Only a device's event was dated by itself. A match of stored tuples began when its last line was met.
+**Cause.** Only a device's event is dated by itself. A match of stored tuples begins when its last line is met.
 
-**Fix.** `RequestLines` tells requests from tokens by the rule's text. A request is not given back, and either one of its values reaches a device, or all else in `when` is given back.
-It is dated, logged and superseded as an event is. Dating the match by its oldest tuple was passed over, since a token that had rested since before the put would refuse every new request.
+**Open.** Dating the match by its oldest tuple was considered. But a token can carry a value just as a request does, and one that had lain in its bag since before the put would then refuse every new request.
+The rule would have to say which line is the request. Taking the token in `do` says so, and the request is then `superseded`.
 
-**What remains.** If a rule keeps two tuples and sends neither's value to a device, [nothing tells the request from the token](bug-new-request-is-superseded.md). Both count as tokens, and the match begins when both are there.
-A rule that also takes an event counts from that event.
+**A fix that was undone.** `d6016d17` told requests from tokens by the rule's text, and dated them as events. It passed the case. But an order that was newer than the put went unserved after a room's rename (`SuccessionTest`),
+a token that carries a value could be superseded for good, and an independent review found that its change to `SupersededTuples` excused more than the promise does. Those were not mended.
 
-**Cost.** A token that is not given back, and whose value goes to a device, now counts as a request, and is superseded for good. A request that a new rule cannot date counts as older than any `safety` put that stands.
-A rule that commands another building logs up to 64 dates with its wait. No format changes.
-
-**Tests.** `StoredRequestTest`, of whose 21 cases 16 failed before, and the case of this name. `safety-stands` now dates a request by its put, and the checks expect no firing for a superseded one.
+**Test.** The case of this name, whose control takes the token in `do`.

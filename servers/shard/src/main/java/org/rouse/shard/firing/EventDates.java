@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
@@ -20,7 +19,7 @@ import org.rouse.tuples.IndexedBag;
 
 /**
  * The earliest time at which each of a rule's queued events can have occurred. The log tells it for an event of this building that
- * expires. Any other is dated by the leader that saw it come, which logs the foremost dates with the rule's wait. So is a stored request.
+ * expires. Any other is dated by the leader that saw it come, which logs the foremost dates with the rule's wait.
  */
 final class EventDates {
     static final long UNKNOWN_US = Long.MIN_VALUE;
@@ -34,7 +33,6 @@ final class EventDates {
     private final long rule;
     private final Map<String, NavigableMap<Long, Dated>> byPlace = new HashMap<>(0);
     private final Map<String, Long> lastPlaces = new HashMap<>(0);
-    private final Map<String, Long> lastRequests = new HashMap<>(0);
 
     private record Dated(long id, long atUs) {}
 
@@ -67,37 +65,11 @@ final class EventDates {
         }
     }
 
-    /** Dates the requests that have come since the last look. One commit may bring many. */
-    void followRequests(String name, long atUs, Predicate<Entry> isRequest) {
-        IndexedBag bag = context.state().shardBags().bag(name);
-        if (bag == null) {
-            return;
-        }
-        NavigableMap<Long, Dated> dates = byPlace.computeIfAbsent(name, any -> new TreeMap<>());
-        dates.values().removeIf(dated -> bag.get(dated.id) == null);
-        Long before = lastRequests.get(name);
-        Entry newest = bag.newest();
-        if (before != null && (newest == null || newest.id() <= before)) {
-            return;
-        }
-        long last = before != null ? before : 0;
-        for (Entry entry :
-                before != null && newest != null && bag.size() > MOST_A_BAG ? List.of(newest) : bag.copyOfEntries()) {
-            last = Math.max(last, entry.id());
-            if (before != null && entry.id() > before && dates.size() < MOST_A_BAG && isRequest.test(entry)) {
-                dates.put(entry.id(), new Dated(entry.id(), atUs));
-            }
-        }
-        lastRequests.put(name, last);
-    }
-
     /** By the dates that no outage has blurred. A device numbers its samples in the order in which it took them. */
     long seenUs(String bag, Entry event) {
         NavigableMap<Long, Dated> dates = byPlace.get(bag);
         Map.Entry<Long, Dated> seen = dates == null ? null : dates.floorEntry(QueuedTuples.place(event.id()));
-        return Math.max(
-                seen == null || !areAlike(seen.getValue().id, event) ? UNKNOWN_US : seen.getValue().atUs,
-                loggedUs(bag, event, false));
+        return Math.max(seen == null ? UNKNOWN_US : seen.getValue().atUs, loggedUs(bag, event, false));
     }
 
     long earliestUs(String bag, Entry event) {
@@ -109,17 +81,11 @@ final class EventDates {
         for (EventDate date : logged()) {
             if (date.getBag().equals(bag)
                     && date.getCrossedOutage() == crossedOutage
-                    && areAlike(date.getId(), event)
-                    && QueuedTuples.place(date.getId()) <= QueuedTuples.place(event.id())) {
+                    && QueuedTuples.place(date.getId()) <= place(event)) {
                 earliestUs = Math.max(earliestUs, date.getSteadyUs());
             }
         }
         return earliestUs;
-    }
-
-    /** A device's events and its stored tuples are numbered apart. */
-    private static boolean areAlike(long id, Entry other) {
-        return DeviceTupleIds.isSampled(id) == DeviceTupleIds.isSampled(other.id());
     }
 
     /** What the next leader needs. */

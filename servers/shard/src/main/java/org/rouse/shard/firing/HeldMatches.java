@@ -54,7 +54,7 @@ import org.rouse.tuples.Pattern;
  * no newer match by coming back: the wait lasts as long as those readings do.
  *
  * <p>The logged beginning is that of the oldest match in the queue. An event that is known to be newer counts from its own date, and is
- * not superseded along with the one before it. {@link StoredRequests} wait as events do.
+ * not superseded along with the one before it.
  */
 final class HeldMatches {
     /** A larger bag is taken to have its highest id last. */
@@ -74,11 +74,6 @@ final class HeldMatches {
 
     /** The lines of {@code when} that take nothing, if the rule takes something beside them and sends none of its values on. */
     private final List<Line> besideTokens;
-
-    private final StoredRequests requests;
-
-    /** Those that the oldest way to meet the lines takes. */
-    private List<Effect.Take> foremostRequests = List.of();
 
     private final EventDates dates;
     private final FarSafetyDates farSafetyDates;
@@ -109,7 +104,7 @@ final class HeldMatches {
     /** While a change to a bag that the rule takes from is reviewed: when that happened, if the news of it came late. */
     private @Nullable Long queuedUs;
 
-    /** The foremost match that has yet to commit, with its events or else its stored requests. */
+    /** The foremost match that has yet to commit. */
     private record Wait(long sinceUs, List<Effect.Take> events) {}
 
     HeldMatches(
@@ -128,7 +123,6 @@ final class HeldMatches {
                         !Names.belongsToNoBuilding(bag) && !Names.building(bag).equals(context.building()))
                 .toList();
         besideTokens = besideTokens(rule);
-        requests = new StoredRequests(context, rule, mayBeADevice);
         dates = new EventDates(context, id);
         this.farSafetyDates = farSafetyDates;
     }
@@ -177,41 +171,19 @@ final class HeldMatches {
         if (wait == null) {
             return told.build();
         }
-        List<Effect.Take> queued = stillQueued(wait);
-        long sinceUs = queued.stream()
-                .mapToLong(this::dateUs)
+        long sinceUs = wait.events.stream()
+                .mapToLong(event -> dates.earliestUs(event.bag(), event.entry()))
                 .reduce(told.hasSinceSteadyUs() ? told.getSinceSteadyUs() : wait.sinceUs, Math::max);
         // Only the events before it have waited through an outage.
-        if (Lists.any(queued, event -> dates.seenUs(event.bag(), event.entry()) >= sinceUs)) {
+        if (Lists.any(wait.events, event -> dates.seenUs(event.bag(), event.entry()) >= sinceUs)) {
             told.clearCrossedOutage();
         }
         return told.setSinceSteadyUs(sinceUs).build();
     }
 
-    /** A token whose value goes to another building passes for a request, until a firing has learned that the bag there is no device. */
-    private List<Effect.Take> stillQueued(Wait foremost) {
-        return foremost.events.isEmpty() || !foremostRequests.containsAll(foremost.events)
-                ? foremost.events
-                : foremostRequests.stream()
-                        .filter(take -> requests.include(take.bag(), take.entry()))
-                        .min(Comparator.comparingLong(this::dateUs))
-                        .stream()
-                        .toList();
-    }
-
     /** The match that stands needs a firing. Its beginning counts only if it is not waiting already. */
     void awaitsACommit(Match match, long sinceUs) {
-        if (match.events().isEmpty() && !foremostRequests.isEmpty()) {
-            awaitsACommit(Collections.min(foremostRequests, Comparator.comparingLong(this::dateUs)), sinceUs);
-        } else {
-            awaitsACommit(match.events(), sinceUs, nowUs(!match.events().isEmpty()));
-        }
-    }
-
-    private void awaitsACommit(Effect.Take request, long latestUs) {
-        long seenUs = dates.seenUs(request.bag(), request.entry());
-        awaitsACommit(
-                List.of(request), seenUs == EventDates.UNKNOWN_US ? latestUs : Math.min(seenUs, latestUs), nowUs(true));
+        awaitsACommit(match.events(), sinceUs, nowUs(match));
     }
 
     private void awaitsACommit(List<Effect.Take> events, long sinceUs, long nowUs) {
@@ -224,24 +196,20 @@ final class HeldMatches {
         }
     }
 
-    private long dateUs(Effect.Take queued) {
-        return dates.earliestUs(queued.bag(), queued.entry());
-    }
-
     /**
      * The clock stands still through a leader's turn. A match must count as older than a safety command that follows it in that turn, and so
      * must an event that has only waited for the firing before it.
      */
-    private long nowUs(boolean isQueued) {
+    private long nowUs(Match match) {
         long justBeforeUs = context.steadyUs() - 1;
-        boolean wasQueued = servedUs > justBeforeUs && isQueued;
+        boolean wasQueued = servedUs > justBeforeUs && !match.events().isEmpty();
         return wasQueued || !Lists.any(commanded, bag -> hasSafetyCommandAfter(bag, justBeforeUs))
                 ? justBeforeUs
                 : context.steadyUs();
     }
 
     /**
-     * Dates the events and requests that have come.
+     * Dates the events that have come.
      *
      * @param lateByUs by how much the change may be dated too late
      */
@@ -256,12 +224,7 @@ final class HeldMatches {
             if (mayBeADevice.test(bag)) {
                 dates.follow(bag, bag.equals(sight.changed()) ? earliestUs : null);
             }
-            if (requests.areIn(bag)) {
-                long putUs = earliestUs != null && bag.equals(sight.changed()) ? earliestUs : Long.MAX_VALUE;
-                dates.followRequests(bag, Math.min(putUs, nowUs(false)), entry -> requests.include(bag, entry));
-            }
         }
-        foremostRequests = requests.takenBy(sight.match());
     }
 
     /** An outage of all coordinators has cost the rule its earlier steps. */
@@ -312,15 +275,15 @@ final class HeldMatches {
         log(logged().toBuilder().setSinceSteadyUs(sinceUs));
     }
 
-    /** A new or edited rule has its first look. The events and requests that it finds are no newer for that, unless the site's files gave them. */
+    /** A new or edited rule has its first look. The events that it finds are no newer for that. */
     void begins(Bags bags) {
-        oldestEvent(() -> bags)
-                .or(() -> oldestRequest(() -> bags)
-                        .filter(request -> request.entry().id() > 0))
-                .ifPresent(event -> {
-                    awaitsACommit(List.of(event), Math.max(LONG_AGO_US, dateUs(event)), context.steadyUs());
-                    logIfAtRisk();
-                });
+        oldestEvent(() -> bags).ifPresent(event -> {
+            awaitsACommit(
+                    List.of(event),
+                    Math.max(LONG_AGO_US, dates.earliestUs(event.bag(), event.entry())),
+                    context.steadyUs());
+            logIfAtRisk();
+        });
     }
 
     void inheritDates(HeldMatches former) {
@@ -340,32 +303,16 @@ final class HeldMatches {
         return Optional.empty();
     }
 
-    private Optional<Effect.Take> oldestRequest(Supplier<Bags> bags) {
-        Effect.Take oldest = null;
-        for (Line.Seek get : requests.lines()) {
-            Iterator<Entry> fits = bags.get().find(get.bag(), patternOf(get));
-            Effect.Take first = fits.hasNext() ? new Effect.Take(get.bag(), fits.next()) : null;
-            if (first != null && (oldest == null || dateUs(first) < dateUs(oldest))) {
-                oldest = first;
-            }
-        }
-        return Optional.ofNullable(oldest);
-    }
-
-    static Pattern patternOf(Line.Seek line) {
+    private static Pattern patternOf(Line.Seek line) {
         return new Pattern(line.fields().stream().map(Line.Field::condition).toList());
     }
 
-    /** An event waits from when it occurred, and a request from when it was put, even while the rule's other lines are not met. */
+    /** An event waits from when it occurred, even while the rule's other lines are not met. */
     void hasNoMatch(Supplier<Bags> bags) {
         Optional<Effect.Take> event = oldestEvent(bags);
-        Optional<Effect.Take> request = oldestRequest(bags);
         if (event.isPresent()) {
             wasHeld = false;
             awaitsACommit(List.of(event.get()), context.steadyUs(), context.steadyUs());
-        } else if (request.isPresent()) {
-            wasHeld = false;
-            awaitsACommit(request.get(), context.steadyUs());
         } else if (wait != null && !(wait.events.isEmpty() && lacksOnlyTokens(bags.get()))) {
             wait = null;
             wasHeld = false;
@@ -472,24 +419,17 @@ final class HeldMatches {
         List<HeldUp.Queue> queues = new ArrayList<>();
         for (HeldUp.Queue queue : logged().getWaitingList()) {
             HeldUp.Queue.Builder older = queue.toBuilder();
-            if (isDated(queue)) {
-                Iterator<Entry> old = Overlay.only(
-                        tuplesOf(queue, passedOver.hiddenIn(context.state().shardBags())),
-                        event -> dates.earliestUs(queue.getBag(), event) <= sinceUs);
-                if (!old.hasNext() && requests.fill(queue)) {
-                    continue;
-                }
-                old.forEachRemaining(event -> older.setNewestId(event.id()));
-            } else if (Lists.any(logged().getWaitingList(), requests::fill)) {
-                continue;
+            if (QueuedTuples.isOfEvents(queue)) {
+                Overlay.only(
+                                tuplesOf(
+                                        queue,
+                                        passedOver.hiddenIn(context.state().shardBags())),
+                                event -> dates.earliestUs(queue.getBag(), event) <= sinceUs)
+                        .forEachRemaining(event -> older.setNewestId(event.id()));
             }
             queues.add(older.build());
         }
-        return queues.isEmpty() ? logged().getWaitingList() : queues;
-    }
-
-    private boolean isDated(HeldUp.Queue queue) {
-        return QueuedTuples.isOfEvents(queue) || requests.fill(queue);
+        return queues;
     }
 
     /** The foremost match has had its commit. Tuples that were queued behind it go on waiting. */
@@ -528,8 +468,8 @@ final class HeldMatches {
         }
         Bags bags = whole.get();
         boolean isMet = solve(bags) != null;
-        Predicate<HeldUp.Queue> lasts =
-                queue -> (isMet || isDated(queue)) && tuplesOf(queue, bags).hasNext();
+        Predicate<HeldUp.Queue> lasts = queue -> (isMet || QueuedTuples.isOfEvents(queue))
+                && tuplesOf(queue, bags).hasNext();
         List<HeldUp.Queue> superseded =
                 held.getSupersededList().stream().filter(lasts).toList();
         passedOver = toPassOver(superseded, bags);
@@ -540,7 +480,9 @@ final class HeldMatches {
         Bags seen = passedOver.hiddenIn(bags);
         if (!held.hasSinceSteadyUs()) {
             log(next);
-        } else if (!isDraining && !Lists.any(held.getWaitingList(), this::isDated) && lacksOnlyTokens(bags)) {
+        } else if (!isDraining
+                && !Lists.any(held.getWaitingList(), QueuedTuples::isOfEvents)
+                && lacksOnlyTokens(bags)) {
             log(next.clearWaiting().addAllWaiting(queues()));
         } else if (held.getWaitingCount() == 0) {
             log(isMet ? next : withoutWait(next));
@@ -554,10 +496,6 @@ final class HeldMatches {
 
     private HeldUp.Builder withNewTuples(HeldUp.Builder held, boolean anyIsLeft) {
         List<HeldUp.Queue> queues = queues();
-        if (Lists.any(queues, QueuedTuples::isOfEvents) && Lists.any(held.getWaitingList(), requests::fill)) {
-            leftOutSinceUs = null;
-            return withoutWait(held);
-        }
         if (anyIsLeft && isClosed) {
             if (leftOutSinceUs == null && !held.getWaitingList().containsAll(queues)) {
                 leftOutSinceUs = requireNonNullElse(queuedUs, context.steadyUs());
@@ -581,10 +519,10 @@ final class HeldMatches {
         return !besideTokens.isEmpty() && !(Matcher.solve(besideTokens, Map.of(), bags) instanceof Matcher.Unmet);
     }
 
-    /** Without events or requests, a new tuple for any one line makes a new match. */
+    /** Without events, a new tuple for any one line makes a new match. */
     private QueuedTuples toPassOver(List<HeldUp.Queue> superseded, Bags bags) {
         return superseded.stream()
-                .filter(queue -> superseded.size() > 1 && !isDated(queue))
+                .filter(queue -> superseded.size() > 1 && !QueuedTuples.isOfEvents(queue))
                 .map(queue -> new QueuedTuples(List.of(queue)))
                 .filter(one -> solve(one.hiddenIn(bags)) != null)
                 .findFirst()
@@ -606,9 +544,7 @@ final class HeldMatches {
         }
         List<HeldUp.Queue> ofEvents =
                 queues.stream().filter(QueuedTuples::isOfEvents).toList();
-        List<HeldUp.Queue> dated =
-                ofEvents.isEmpty() ? queues.stream().filter(requests::fill).toList() : ofEvents;
-        return dated.isEmpty() ? queues : dated;
+        return ofEvents.isEmpty() ? queues : ofEvents;
     }
 
     private Optional<Long> newestId(String name, Pattern pattern) {

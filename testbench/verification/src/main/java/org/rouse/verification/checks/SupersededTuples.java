@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.rouse.rules.Line;
-import org.rouse.rules.RequestLines;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
@@ -22,11 +21,11 @@ import org.rouse.verification.history.History;
 
 /**
  * The tuples that were queued for a rule when a {@code safety} command superseded it. They stay in their bags and are owed no firing:
- * events and requests for good, and other tuples until the match ends.
+ * events for good, and other tuples until the match ends.
  */
 final class SupersededTuples {
     /** What one {@code get} line could take. */
-    private record Queued(String bag, Pattern pattern, Set<Entry> entries, boolean ofEvents, boolean ofRequests) {}
+    private record Queued(String bag, Pattern pattern, Set<Entry> entries, boolean ofEvents) {}
 
     private final History history;
     private final Rule rule;
@@ -49,8 +48,7 @@ final class SupersededTuples {
         }
         // A token beside events serves the next event.
         List<Queued> events = all.stream().filter(Queued::ofEvents).toList();
-        List<Queued> requests = all.stream().filter(Queued::ofRequests).toList();
-        queues = !events.isEmpty() ? events : !requests.isEmpty() ? requests : all;
+        queues = events.isEmpty() ? all : events;
         matchEnded = false;
     }
 
@@ -70,7 +68,7 @@ final class SupersededTuples {
             return world;
         }
         return standing.stream()
-                .filter(queue -> !queue.ofEvents() && !queue.ofRequests())
+                .filter(queue -> !queue.ofEvents())
                 .map(queue -> without(List.of(queue)))
                 .filter(bags -> Matcher.solve(rule.when(), Map.of(), bags) instanceof Matcher.Solution)
                 .findFirst()
@@ -84,13 +82,11 @@ final class SupersededTuples {
         DeviceHistory device = history.device(get.bag());
         boolean ofEvents =
                 device != null && entries.stream().anyMatch(entry -> device.role(entry.tuple()) == Point.Role.EVENT);
-        boolean ofRequests =
-                new RequestLines(rule).given(bag -> history.device(bag) != null).contains(get);
-        return new Queued(get.bag(), pattern, entries, ofEvents, ofRequests);
+        return new Queued(get.bag(), pattern, entries, ofEvents);
     }
 
     private boolean stands(Queued queue) {
-        return (queue.ofEvents() || queue.ofRequests() || !matchEnded)
+        return (queue.ofEvents() || !matchEnded)
                 && Overlay.only(world.find(queue.bag(), queue.pattern()), queue.entries()::contains)
                         .hasNext();
     }

@@ -8,13 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
-import org.rouse.rules.RequestLines;
 import org.rouse.rules.Rule;
 import org.rouse.scenario.Stimulus;
 import org.rouse.site.Point;
@@ -57,7 +55,7 @@ final class TrueStarts {
     long latestUs(Commit commit) {
         Rule rule = history.rule(commit.attempt().rule());
         if (rule != null && !rule.isLoop()) {
-            return Math.min(matchUs(commit, rule), storedRequestUs(commit, rule));
+            return matchUs(commit, rule);
         }
         Long askedUs = sentUs.get(commit.attempt().key());
         return askedUs == null || !history.isSimulated() || disturbed.touches(askedUs, askedUs + ARRIVAL_US)
@@ -103,21 +101,6 @@ final class TrueStarts {
         return tokens.stream()
                 .mapToLong(token -> tokens.size() == 1 ? firstOfferedUs(commit, token, othersUs) : putUs(commit, token))
                 .reduce(othersUs, Math::max);
-    }
-
-    /** When its oldest request was put, unless it takes something from a device, or the bag began with that request. */
-    private long storedRequestUs(Commit commit, Rule rule) {
-        if (rule.when().stream().anyMatch(line -> line.is(Line.Verb.GET) && history.device(line.bag()) != null)) {
-            return Spans.FOREVER_US;
-        }
-        Sources.Source source = sources.of(commit).get(0);
-        List<Line.Seek> requests = new RequestLines(rule).given(bag -> history.device(bag) != null);
-        Map<Integer, RecordedOp> ops = Binding.of(source.lines(), commit).ops();
-        long putUs = IntStream.range(0, source.whenLines())
-                .filter(index -> source.lines().get(index) instanceof Line.Seek line && requests.contains(line))
-                .mapToLong(index -> putUs(commit, ops.get(index)))
-                .reduce(Spans.FOREVER_US, Math::min);
-        return putUs == 0 ? Spans.FOREVER_US : putUs;
     }
 
     /** An edit, an {@code enable} and a {@code resume} each let a rule begin its matches anew. */
