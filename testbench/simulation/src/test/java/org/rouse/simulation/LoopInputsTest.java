@@ -72,6 +72,48 @@ class LoopInputsTest {
         assertThat(shop.moves()).containsOnlyOnce("b2/valve 1");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"b1/door ('mode', ", "b2/notes ('mode', "})
+    void aWaitingStepIsWorkedOutAgainWhenACommitReplacesWhatItRead(String input) {
+        boolean isStored = input.contains("notes");
+        commit("hold b1/fan ('speed', 0); put " + input + "80)");
+        apply("rule r; every 1h; deadline 25s; when; rd " + input + "?n); do; put b1/fan ('speed', ?n); end");
+
+        commit((isStored ? "set " : "put ") + input + "20); release b1/fan ('speed')");
+
+        assertThat(shop.moves()).doesNotContain("b1/fan 80").contains("b1/fan 20");
+    }
+
+    @Test
+    void aStepThatIsWorkedOutAgainDoesNotUndoASafetyPut() {
+        commit("hold b1/fan ('speed', 0); put b1/door ('mode', 80)");
+        apply(
+                "rule r; every 1h; deadline 25s; do; rd b1/door ('mode', ?n); put b1/fan ('speed', ?n); end"
+                        + "\nrule s; priority safety; when; rd b1/notes (1); do; put b1/door ('mode', 20); put b1/fan ('speed', 5); end");
+
+        commit("put b1/notes (1)");
+        shop.pass(5);
+
+        assertThat(shop.moves()).doesNotContain("b1/fan 80", "b1/fan 20").contains("b1/fan 5");
+    }
+
+    @Test
+    void aSleepyOutputFollowsACommandThatChangesFasterThanItWakes() {
+        String rules = """
+                rule fast; every 1s; do; rd b2/shelf ("box", ?n); put b2/shelf ("box", ?n + 1); end
+                rule r; every 10s; deadline 9s; do; rd b2/shelf ("box", ?n); put b2/valve ("open", ?n); end
+                """;
+        var files = shop.edited(
+                PLACE, rules + PLACE, "box,slot,number,", "box,actuator,number,0", "b2/gw,2,no", "b2/gw,3.7,no");
+        shop.apply(files);
+        shop.reinstall(files, "b2/shelf");
+        shop.reinstall(files, "b2/valve");
+
+        shop.pass(300);
+
+        assertThat(shop.moves()).filteredOn(move -> move.startsWith("b2/valve")).hasSizeGreaterThanOrEqualTo(28);
+    }
+
     private void keepAStepWaiting(String input) {
         apply("rule r; every 1s; deadline 25s; when; rd b1/notes (1); do; " + input
                 + "; put b1/fan ('speed', 80); put b1/lamp ('on', 1); end");

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,12 +15,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.HeldUp;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Reason;
+import org.rouse.rules.Aggregate;
 import org.rouse.rules.Derivation;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.PiBlock;
 import org.rouse.rules.Rule;
 import org.rouse.rules.Setting;
 import org.rouse.rules.matching.Effect;
@@ -27,6 +34,7 @@ import org.rouse.rules.matching.LoopTurns;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.firing.BagFeeds;
 import org.rouse.shard.home.Home;
+import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.StandingCommands;
 import org.rouse.shard.state.RaisedAlarms;
@@ -76,6 +84,9 @@ final class ControlLoop extends LoggedRule {
     /** The elapsed time and the integrals that its latest step began with. */
     private Map<String, Value> given = Map.of();
 
+    /** Whether a commit has replaced what its latest step read, so that the turn has to be worked out again. */
+    private boolean isOvertaken;
+
     ControlLoop(LeaderContext context, Home home, BagFeeds feeds, long id, Rule rule, String bag) {
         super(context, home, id, rule);
         this.feeds = feeds;
@@ -121,7 +132,7 @@ final class ControlLoop extends LoggedRule {
             wasIdle = true;
             turnedUs = nowUs;
             Value elapsed = seconds(gapUs > mostUs + LONGEST_FAILOVER_US ? 0 : Math.min(gapUs, mostUs));
-            context.agenda().soon(() -> context.agenda().actFor(this::culprit, () -> turn(elapsed)));
+            turnSoon(elapsed, rule.deadline());
         }
     }
 
@@ -138,7 +149,20 @@ final class ControlLoop extends LoggedRule {
 
     @Override
     Collection<String> followed() {
-        return bagsOf(rule.when());
+        return Stream.concat(
+                        bagsOf(rule.when()).stream(),
+                        bagsOf(rule.actions()).stream().filter(this::takesCommands))
+                .distinct()
+                .toList();
+    }
+
+    private boolean takesCommands(String name) {
+        DeviceSpec device = context.plan().devices().get(name);
+        return device != null && device.getPointsList().stream().anyMatch(point -> isCommanded(point.getRole()));
+    }
+
+    private static boolean isCommanded(PointSpec.@Nullable Role role) {
+        return role == PointSpec.Role.ACTUATOR || role == PointSpec.Role.SLOT;
     }
 
     /** A step was worked out from the readings of these very devices, and for these very outputs. */
@@ -159,13 +183,59 @@ final class ControlLoop extends LoggedRule {
     @Override
     void review() {
         if (isBusy() && !stillWants()) {
-            cancel("its conditions ended before the decision");
+            cancel(isOvertaken ? "a commit replaced what it had read" : "its conditions ended before the decision");
         }
     }
 
     @Override
     public boolean stillWants() {
-        return mayAct() && solve(rule.lines(), given) instanceof Matcher.Solution;
+        if (!(mayAct() && solve(rule.lines(), given) instanceof Matcher.Solution solution)) {
+            return false;
+        }
+        List<Effect> due = withoutReplaced(solution.effects());
+        isOvertaken = !committedInputs(due).equals(committedInputs(effects))
+                && !puts(due).equals(puts(effects));
+        return !isOvertaken;
+    }
+
+    /** What it has read, but for readings and aggregates. Those may never stand still, and have no place in the serial order. */
+    private List<Tuple> committedInputs(List<Effect> all) {
+        List<Tuple> inputs = new ArrayList<>();
+        for (Effect effect : all) {
+            if (effect instanceof Effect.Read read
+                    && (context.plan().devices().containsKey(read.bag())
+                            ? isCommanded(
+                                    context.plan().role(read.bag(), read.entry().tuple()))
+                            : !(context.plan().derivations().get(read.bag()) instanceof Aggregate))) {
+                inputs.add(read.entry().tuple());
+            }
+        }
+        return inputs;
+    }
+
+    private static List<Tuple> puts(List<Effect> all) {
+        return all.stream()
+                .filter(Effect.Put.class::isInstance)
+                .map(put -> ((Effect.Put) put).entry().tuple())
+                .toList();
+    }
+
+    /** A step that is worked out again is no newer than its turn. */
+    @Override
+    public HeldUp heldUp() {
+        return HeldUp.newBuilder().setSinceSteadyUs(steppedUs).build();
+    }
+
+    @Override
+    public void ended(HomeTransaction transaction, @Nullable Decision decision) {
+        super.ended(transaction, decision);
+        if (isOvertaken) {
+            isOvertaken = false;
+            Duration left = rule.deadline().minusNanos((context.steadyUs() - turnedUs) * 1000);
+            if (left.toMillis() > 0) {
+                turnSoon(requireNonNull(given.get(PiBlock.ELAPSED)), left);
+            }
+        }
     }
 
     @Override
@@ -182,8 +252,12 @@ final class ControlLoop extends LoggedRule {
         return unasked;
     }
 
-    private void turn(Value elapsed) {
-        if (isRetired() || !mayAct()) {
+    private void turnSoon(Value elapsed, Duration deadline) {
+        context.agenda().soon(() -> context.agenda().actFor(this::culprit, () -> turn(elapsed, deadline)));
+    }
+
+    private void turn(Value elapsed, Duration deadline) {
+        if (isRetired() || isBusy() || !mayAct()) {
             return;
         }
         List<Tuple> state = rule.watchOnly() ? imagined : tuples(bag);
@@ -212,7 +286,7 @@ final class ControlLoop extends LoggedRule {
             integrals.forEach(integral -> lines.add(put(bag, integral)));
             wasIdle = false;
             steppedUs = turnedUs;
-            begin(rule.name(), lines, rule.priority(), rule.deadline());
+            begin(rule.name(), lines, rule.priority(), deadline);
         }
     }
 
