@@ -27,3 +27,8 @@ These were judged by reading.
 A change waits for transactions that have read the old value, and so for one that is in doubt. A transaction that reads a setting below its own change of it aborts with `nok`, where it read the old value. No format changes.
 
 All 9 cases of `SettingOrderTest` failed before.
+
+## A rule that could no longer commit
+
+An independent test of the upgrade found that this cost fell on rules with no warning. A `safety` rule that set a setpoint and then read it ran on 0.4.0. After the upgrade it was `blocked` when it became due, though `check`, `plan` and `apply` had found nothing.
+Such a rule is now a mistake, or a warning in a site that has been in force, as `ChangedSettingTest` shows. It must be corrected before the upgrade. Schedules are not checked, since an order for another date changes no value and commits.

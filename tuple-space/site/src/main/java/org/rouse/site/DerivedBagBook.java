@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +145,27 @@ final class DerivedBagBook {
                             () -> put.bag()
                                     + " is at another site, which could not refuse a wrong value that this rule works out."
                                     + " Put the value into a store bag there, and let a rule there set it; or else write 'across sites' first");
+        }
+    }
+
+    /** A shard aborts a transaction that reads a value below its own change of it. An order to a schedule may leave its value alone. */
+    void checkReads(Rule rule, String file, int number) {
+        Set<String> changed = new HashSet<>();
+        for (Line line : rule.actions()) {
+            if (line instanceof Line.Put put && settings.get(put.bag()) instanceof Setpoint) {
+                changed.add(put.bag());
+            } else if (line instanceof Line.Seek seek
+                    && seek.is(Line.Verb.RD)
+                    && seek.fields().size() == 1
+                    && changed.contains(seek.bag())) {
+                mistakes.stricter()
+                        .add(
+                                file,
+                                number,
+                                "own change",
+                                () -> rule.name() + " reads " + seek.bag()
+                                        + " below its own change of it, and so cannot commit; read it first, or use the value that it sets");
+            }
         }
     }
 

@@ -253,6 +253,7 @@ final class RuleBook {
             checkSites(rules.get(rules.size() - 1), file, template.line());
             UnclearNumbers.in(rules.get(rules.size() - 1), inventory)
                     .forEach(advice -> mistakes.stricter().add(file, template.line(), advice));
+            derived.checkReads(rules.get(rules.size() - 1), file, template.line());
             dead.rule(rules.get(rules.size() - 1), file, template.line());
             leftStanding.rule(rules.get(rules.size() - 1), file, template.line());
         }
