@@ -163,6 +163,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [The first hunt and fixes after 0.4.0](hunt-after-0.4.0.md)
 - [The second hunt and fixes after 0.4.0](second-hunt-after-0.4.0.md)
 - [The third hunt after 0.4.0, and the work on time limits](third-hunt-after-0.4.0.md)
+- [An independent test of the upgrade to 0.4.1](upgrade-test-before-0.4.1.md)
 
 ### Measuring
 
@@ -331,6 +332,9 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [`why` showed the base value under a hold (fixed)](bug-why-shows-base-under-hold.md)
 - [A bridge's cache passed for a report](bug-zigbee-cached-field-passes-for-a-report.md)
 - [The echo of a command to a Zigbee group passes for a report](bug-zigbee-group-echo-passes-for-a-report.md)
+- [A request that lay unread at a frozen coordinator undid a safety put](bug-frozen-node-renews-a-request.md)
+- [A request that waited in a connector undid a safety put](bug-mqtt-request-undoes-a-safety-put.md)
+- [The new console could not act at a coordinator of 0.4.0](bug-new-console-cannot-act-at-0-4-0.md)
 
 ### Backups and recovery
 
@@ -402,6 +406,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A resume can pass over an interlock](bug-unguarded-resume.md)
 - [A reading that nobody heard during a pause was dropped at `resume`](bug-unheard-reading-lost-at-resume.md)
 - [A backup from just after an upgrade can restore other rules](bug-upgraded-backup-gains-a-rule.md)
+- [A restore fires a rule on another building's aggregate again](bug-restore-fires-a-far-aggregates-rule-again.md)
 
 ### Batteries and pacing
 
@@ -899,6 +904,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Two units that swapped ids across buildings both stopped working](bug-units-swapped-across-buildings.md)
 - [A rule that only watched changed whose hold another rule released](bug-watch-only-rule-redirects-a-release.md)
 - [`where has` dropped a line with no warning](bug-where-has-drops-a-line-without-warning.md)
+- [A replay left out a command that came just before its end](bug-replay-omits-its-last-command.md)
 
 ### Tests and checks
 
@@ -975,6 +981,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [One waiting `else` took half a processor](bug-waiting-else-keeps-a-leader-busy.md)
 - [A waiting safety transaction could lose a tuple in another building](bug-waiting-safety-loses-a-far-tuple.md)
 - [A waiting safety request lost its tuple while it regained its head start](bug-waiting-safety-loses-to-comfort.md)
+- [A loop opened a damper for a fan that had been stopped](bug-waiting-loop-follows-a-replaced-command.md)
 
 ### Upgrades
 
