@@ -164,6 +164,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [The second hunt and fixes after 0.4.0](second-hunt-after-0.4.0.md)
 - [The third hunt after 0.4.0, and the work on time limits](third-hunt-after-0.4.0.md)
 - [An independent test of the upgrade to 0.4.1](upgrade-test-before-0.4.1.md)
+- [The last hunt before 0.4.1](last-hunt-before-0.4.1.md)
 
 ### Measuring
 

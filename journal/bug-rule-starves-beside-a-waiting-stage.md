@@ -6,3 +6,5 @@
 so the rule may only be waiting for that person. A regression is not ruled out.
 
 **Test.** `OpenSeedsTest#noRuleStarvesBesideASafetyStageThatWaits` is expected to fail. It is the seed, and not yet a directed test.
+
+**A later trace** shows that the waiting stage is not the cause. The stages have all committed by 79 s, yet the rule fails every attempt until 184 s. In its last it gives way to an older transaction, which was not identified, and its breaker then holds it back until its deadline.

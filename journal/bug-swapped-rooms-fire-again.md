@@ -9,3 +9,5 @@
 **Fix.** None yet. The shard would have to swap the bags' tuples. Rename through a third name, in separate edits.
 
 **Test.** The case of this name is expected to fail.
+
+**An attempt.** Letting `RenamedRooms` permute bags passed the case. It was dropped: correcting two mixed-up hardware ids is the identical edit, and by reasoning would then swap the rooms' setpoints and queues.
