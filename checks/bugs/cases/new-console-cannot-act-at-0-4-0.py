@@ -25,7 +25,7 @@ until("coordinator-1 to see the others", lambda: (status := lab.call("GET", "/v1
       and all(node["up"] and node["url"] for node in status["coordinators"]))
 browser = Browser(FOLDER)
 atexit.register(browser.close)
-page, button, fields = ("alarms", "[data-action=shelve]", [TAB]) if variant("shelve") else ("points?search=fan", "[aria-label^=Override]", [TAB, TAB])
+page, button, fields = ("alarms?search=freezer", "[data-action=shelve]", [TAB]) if variant("shelve") else ("points?search=fan", "[aria-label^=Override]", [TAB, TAB])
 browser.open(f"http://127.0.0.1:{lab.apis[1]}/console/#{page}")
 browser.type("#token", lab.call("POST", "/v1/tokens", {"name": "ann", "role": "operator"})["secret"] + "\n")
 until("the form", lambda: browser.enter(button) or browser.texts("dialog"))
