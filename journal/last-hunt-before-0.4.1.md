@@ -2,7 +2,7 @@
 
 ## Still open
 
-0.4.1 has grave open bugs, and the hunt has not run dry: each of three tests found a new one. [Known issues](../docs/reference/known-issues.md) lists them all. Twenty have no expected failure.
+0.4.1 has grave open bugs, and the hunt has not run dry: each of three tests found a new one. [Known issues](../docs/reference/known-issues.md) lists them all. Over twenty have no expected failure.
 
 | bugs | state |
 |---|---|
@@ -12,7 +12,7 @@
 | old-backup-runs-stages-at-once, timed-holds-never-stand-together, paused-replica-loses-time, panel-change-after-a-restart-is-overwritten | Move plant wrongly. No fix was tried. |
 | unsaved-write-restarts-a-stopped-fan, unread-wrap-restarts-a-stopped-fan, compared-number-hides-under-another, fresh-backup-acknowledges-an-equal-reading | Narrowed. |
 | slow-fight-is-never-throttled, failover-joins-two-cascades | Drafts were not tested enough to keep: throttle after 64 unpaced firings, and let a repeated feed say that no firing made its changes. |
-| The bugs of time and load, and [the failing seeds](sweeps-after-0.4.0.md) | None was mended. |
+| The bugs of time and load, and [the failing seeds](sweeps-after-0.4.0.md) | None was mended. `soak --mqtt` 97100193 fails too, untraced. |
 
 [The eight excuses](audit-of-excuses.md) and [the surviving planted bugs](third-hunt-after-0.4.0.md) remain. Not run: `--peak` on 16 cores, `benchmarks/overload` at full size, and new large sweeps of `soak`.
 The manual was not reread as a whole, and only the peak's figures were measured again. Most new cases ran fewer than ten times.
@@ -24,7 +24,7 @@ By reading only: a commit that is proposed just before a stall may take an event
 | part | covered | found | not reached |
 |---|---|---|---|
 | The core | Five checked records, with 73 faults and 13,300 requests | waiting-loop-follows-a-replaced-command, grave and mended | Far tuples and schedules were only read. |
-| Clients and connectors | The API's limits one at a time, sign-in, revocation and renewal over TLS, COV | mqtt-request-undoes-a-safety-put, grave, and new-console-cannot-act-at-0-4-0, both mended. connections-shut-out-safety. | Limits together, faults of webhooks, Modbus |
+| Clients and connectors | The API's limits one at a time, sign-in, revocation and renewal over TLS, COV | mqtt-request-undoes-a-safety-put, grave, and new-console-cannot-act-at-0-4-0, both mended. connections-shut-out-safety and lost-cov-notice-raises-a-false-alarm are open. | Limits together, faults of webhooks, Modbus |
 | [The operator's tools](upgrade-test-before-0.4.1.md) | A loaded upgrade, going back, backups of 0.4.0, a site cut off, P116 | A rule of 0.4.0 that stops committing, grave, which `check` now refuses. Three open bugs. | P104, P105, P111 |
 
 ## Independent tests of the fixes
