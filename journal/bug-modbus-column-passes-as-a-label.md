@@ -16,9 +16,7 @@ With `Scale factor` in `points.csv`, 21.5 read as 215.
 `LookalikeColumns` has the table. It also finds a real setting in the wrong file, a misspelling by one letter, and settings that Rouse lacks, such as `Inverted` and `1-based`.
 A stored site still opens, with a warning. A list of patterns missed headings such as `Follower ID`. So where `modbus_unit` is empty, any label from 0 to 255 is a mistake, unless it is 1, or its heading names a place or a rating. At first only places were spared, and an independent test found `kw`, `phases` and `criticality` refused.
 
-A cell that gives its setting away is a mistake whatever its heading: `int16`, `BADC` or `write only`, and `0.01` or `x10` unless the heading names a place or a rating.
-
-**Still open.** A plain number under an unlisted heading, such as a divisor of 10 under `Teiler`, passes. Only the meaning of the word tells it from a label, and refusing every numeric label would break sites that select by one. `ModbusColumnsTest` has that as an expected failure.
+**Still open.** The other settings rest on the list alone, so a scale under `Hz per count` passes. `ModbusColumnsTest` has that as an expected failure.
 
 For the same reason the new columns are `value_offset` and `write_function`, and not `offset` and `function`: point lists have columns of those names that mean something else.
 
@@ -28,3 +26,5 @@ register is exact unless its `scale` is below 1, which marks it as a quantity.
 **Other spellings.** The two tables were saved in 113 other ways, such as other separators, encodings and decimal commas. 69 gave the same site, 41 a mistake that names the line, and 3 had been changed on purpose. None was misread.
 
 **Tests.** `ModbusColumnsTest` and `RegisterTest`.
+
+**A fix that was undone.** Refusing cells that look like a scale also refused a room `0.01` and a model `X100`, as an independent test found.

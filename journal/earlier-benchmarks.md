@@ -200,3 +200,31 @@ The dampers' [heartbeats](../docs/guide/health.md#heartbeats) cause the last row
 ## One hot tuple
 
 In `hot-tuple --seconds 45`, every firing changes one counter. Simulated at `1cfb5c1`, it serves all with a p99 of 302 (337) ms, against a target of 2,000.
+
+## The peak of 0.4.0
+
+0.4.0 (`f2c0483b`) and 0.3.0 (`057b81c8`) ran in turns on an idle virtual machine with 32 AMD EPYC cores. Each of the six runs served all
+40,209 firings and passed every check.
+
+| every run | 0.4.0 | 0.3.0 | baseline: median (worst) |
+|---|---|---|---|
+| wait p99, ms | 240, 242, 238 | 246, 246, 249 | 875 (11,496) |
+| wait p50, ms | 73, 74, 73 | 71, 71, 71 | 89 (104) |
+| charge a firing, µC | 1,048, 1,046, 1,036 | 1,033, 1,037, 1,041 | 2,908 (3,663) |
+| cores of three coordinators | 3.48, 3.40, 3.38 | 5.58, 5.79, 6.13 | |
+| cores of all gateways | 2.48, 2.42, 2.43 | 4.23, 4.39, 4.47 | |
+| wait p99.9, ms | 359, 362, 359 | 407, 388, 393 | |
+| longest wait, ms | 2,076, 1,207, 611 | 989, 2,236, 1,045 | |
+| p99 of the worst cell, ms | 434, 676, 442 | 783, 2,236, 1,045 | |
+| served within 1 s, % | 99.998, 99.995, 100 | 100, 99.998, 99.998 | 99.1 (96.1) |
+| half applied, ms | 44, 45, 45 | 52, 53, 52 | |
+| the 200 dampers of `smoke` have acted, ms | 297, 419, 354 | 430, 366, 335 | |
+| a part shows `applied`, p99, ms | 3,822, 3,822, 3,822 | 3,488, 3,491, 3,496 | |
+| the same, if somebody waits for it | 333, 300, 365 | 289, 288, 306 | |
+| longest lock, s | 9.9, 3.5, 9.9 | 3.7, 3.5, 5.9 | |
+| hardware lag p99, ms | 1.35, 1.40, 1.45 | 0.70, 0.80, 0.90 | 45 (80) |
+
+0.4.0 needs about 40% less processor time than 0.3.0, and its tail is a little shorter. Its median is higher, and it shows `applied` later.
+
+The [baseline](baseline.md) is the first working version, `ce88d3d`. It ran earlier, on seeds 2401 to 2403, and not in turns with the
+others. Its simulated devices ran late, so much of its tail is not its protocol's.

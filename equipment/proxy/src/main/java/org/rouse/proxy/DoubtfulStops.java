@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import org.rouse.messages.proto.WrittenOutputs;
-import org.rouse.platform.Loop;
 
 /**
  * The outputs that a person may have stopped, though nobody saw it. Rouse starts none of them before a hand-back.
@@ -22,9 +22,7 @@ final class DoubtfulStops {
 
     private static final long UNDATED = 1;
 
-    private final Loop clocks;
-    /** The date less the steady clock at this start. Only the time before it has to be judged by the date. */
-    private final long dateOffsetUs;
+    private final LongSupplier wallUs;
 
     /** By point, since when a start may be on its way. The disk is told so first. */
     private final Map<Integer, Long> announced = new HashMap<>();
@@ -34,14 +32,13 @@ final class DoubtfulStops {
 
     private final Set<Integer> leftStopped = new TreeSet<>();
 
-    DoubtfulStops(Loop clocks) {
-        this.clocks = clocks;
-        dateOffsetUs = clocks.wallUs() - clocks.nowUs();
+    DoubtfulStops(LongSupplier wallUs) {
+        this.wallUs = wallUs;
     }
 
     /** False if it was announced already. */
     boolean announce(int point) {
-        return announced.putIfAbsent(point, clocks.wallUs()) == null;
+        return announced.putIfAbsent(point, wallUs.getAsLong()) == null;
     }
 
     void withdraw(int point) {
@@ -55,8 +52,7 @@ final class DoubtfulStops {
 
     boolean isLongUnverified(int point) {
         Long sinceUs = unverified.get(point);
-        return sinceUs != null
-                && (sinceUs == UNDATED || Math.abs(clocks.nowUs() + dateOffsetUs - sinceUs) > PROMPT_RESTART_US);
+        return sinceUs != null && (sinceUs == UNDATED || Math.abs(wallUs.getAsLong() - sinceUs) > PROMPT_RESTART_US);
     }
 
     boolean takeUnverified(int point) {

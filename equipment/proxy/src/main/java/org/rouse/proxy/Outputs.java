@@ -77,7 +77,7 @@ final class Outputs {
         this.equipment = equipment;
         WrittenOutputs stored = store.readOutputs();
         signals = new Signals(equipment, stored, clocks);
-        doubts = new DoubtfulStops(clocks);
+        doubts = new DoubtfulStops(clocks::wallUs);
         reports = new OutputReports(equipment);
         file = new OutputFile(store, this::contents, onSaved);
         adopting = stored.getAdopting();

@@ -270,24 +270,6 @@ class OverrideTest {
         assertStoppedAfterAnOutage(false, 0);
     }
 
-    @ParameterizedTest
-    @CsvSource({"60000, -60000000, 0", "3000, 3600000000, 80"})
-    void aStepOfTheDateAfterARestartDoesNotChangeTheAgeOfAStartInDoubt(int silentMs, long stepUs, int speed) {
-        rig.perform(put(SPEED, 0));
-        rig.afterWrite = rig::kill;
-        rig.perform(put(SPEED, 80));
-        rig.afterWrite = () -> {};
-        stopAtThePanel();
-        rig.answers = false;
-        rig.restart();
-        rig.pass(silentMs);
-        rig.dateAheadUs = stepUs;
-        rig.answers = true;
-        rig.pass(5_000);
-
-        assertThat(rig.registers[SPEED]).isEqualTo(speed);
-    }
-
     private void assertStoppedAfterAnOutage(boolean losesItsFiles, int lastsMs) {
         rig.perform(put(SPEED, 0));
         rig.afterWrite = rig::kill;

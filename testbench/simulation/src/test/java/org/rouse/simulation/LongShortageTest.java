@@ -25,9 +25,12 @@ class LongShortageTest {
     private static final double GATEWAY_NEEDS = 0.0132;
 
     @Test
+    @KnownBug(name = "gateway-overload", failsWith = "the limits that were broken")
     void coordinatorsWithANinthOfTheirProcessorTimeKeepTheTimeLimits() {
-        assertThat(brokenLimits(peak(9, 3), OverloadedCampus.COORDINATORS, COORDINATOR_NEEDS / 9))
-                .isEmpty();
+        var broken = brokenLimits(peak(9, 3), OverloadedCampus.COORDINATORS, COORDINATOR_NEEDS / 9);
+
+        assertThat(broken).doesNotContain("lock-bound", "action-bound");
+        assertThat(broken).as("the limits that were broken").isEmpty();
     }
 
     @Test

@@ -27,8 +27,6 @@ final class LookalikeColumns {
     private static final String NUMBER = ".*[0-9].*";
     private static final String WHOLE = "(0x[0-9a-f]+|[0-9a-f]+h|[0-9]+([.,]0+)?)";
     private static final String NOT_NO = "(?!(no|n|false|0|none|normal|-)$).*";
-    private static final String NO_PLACE_OR_RATING = "^(?!.*(floor|level|storey|room|zone|ward|wing|building|area"
-            + "|kw|kva|hp$|power|volt|amps|phase|poles|hz|rating|rated|capacity|criticality|priority))";
 
     /** A heading is matched by its letters and digits alone. The first row that fits it and the cell counts. */
     private static final List<Lookalike> KNOWN = List.of(
@@ -79,17 +77,12 @@ final class LookalikeColumns {
                             + "|decimal|precision|slope|exponent|conversion|^sf$|^lsb$",
                     NUMBER),
             new Lookalike("tolerance", "toleran|^tol$", NUMBER),
-            new Lookalike("scale", "per(count|bit|lsb|digit|increment)$", NUMBER),
-            // These cells give their setting away under any heading.
-            new Lookalike("scale", NO_PLACE_OR_RATING, "0?[.,]0*1|(x|1/) ?10+"),
-            new Lookalike("data_type", ANY, "(u?int|float)(16|32|64)"),
-            new Lookalike("byte_order", ANY, "cdab|badc|dcba"),
-            new Lookalike("write_only", ANY, "write[ -]?only"),
             // No list has every name for a unit, so any number that could be one counts, unless it is the default,
             // or its heading names a place, a rating or a rank.
             new Lookalike(
                     "modbus_unit",
-                    NO_PLACE_OR_RATING,
+                    "^(?!.*(floor|level|storey|room|zone|ward|wing|building|area"
+                            + "|kw|kva|hp$|power|volt|amps|phase|poles|hz|rating|rated|capacity|criticality|priority))",
                     "(?!0*1$)0*(1?[0-9]{1,2}|2[0-4][0-9]|25[0-5])([.,]0+)?|0x[0-9a-f]{1,2}",
                     true));
 

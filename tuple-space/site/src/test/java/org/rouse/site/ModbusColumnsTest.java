@@ -131,13 +131,6 @@ class ModbusColumnsTest {
     note            | x     | Byte swap     | yes      | setting byte_order
     note            | x     | Access        | WO       | setting write_only
     note            | x     | Read-back     | input 3  | setting feedback
-    note            | x     | Pas           | 0.01     | setting scale
-    note            | x     | Remark        | x10      | setting scale
-    note            | x     | RPM per bit   | 6        | setting scale
-    note            | x     | Codage        | INT16    | setting data_type
-    note            | x     | Ordre         | BADC     | setting byte_order
-    note            | x     | Hz per count  | 0.1      | setting scale
-    note            | x     | Droits        | write only | setting write_only
     note            | x     | Inverted      | yes      | that Rouse does not have
     """)
     void aSettingUnderAnotherNameIsAMistakeButAStoredSiteStillOpens(
@@ -175,7 +168,7 @@ class ModbusColumnsTest {
     @Test
     @KnownBug(name = "misleading-lookups", failsWith = "Expecting code to raise a throwable")
     void aScaleUnderAHeadingThatNoPatternFitsIsAMistake() {
-        assertThatThrownBy(() -> SiteLoader.load(files("note", "x", "Teiler", "10")))
+        assertThatThrownBy(() -> SiteLoader.load(files("note", "x", "Hz per count", "0.1")))
                 .hasMessageContaining("scale");
     }
 
