@@ -7,6 +7,7 @@
 | bugs | state |
 |---|---|
 | stored-request-undoes-a-safety-put | Needs no fault. [A fix was undone](bug-stored-request-undoes-a-safety-put.md), because it caused other bugs. |
+| resent-mqtt-reports-stop-a-rule | Grave, and [caused by a fix](bug-mqtt-leak-after-a-rejoin-is-dropped.md). |
 | late-dates-undo-a-safety-put, frozen-node-renews-a-request, restarted-connector-renews-a-request | Something older undoes a `safety` put. The second is narrowed, and was seen once with no fault. |
 | restore-fires-a-far-aggregates-rule-again, crossed-interlocks-refuse-safety, long-cut-repeats-a-moved-rule | Worse than in 0.4.0. |
 | old-backup-runs-stages-at-once, timed-holds-never-stand-together, paused-replica-loses-time, panel-change-after-a-restart-is-overwritten | Move plant wrongly. No fix was tried. |
@@ -17,7 +18,7 @@
 [The eight excuses](audit-of-excuses.md) and [the surviving planted bugs](third-hunt-after-0.4.0.md) remain. Not run: `--peak` on 16 cores, `benchmarks/overload` at full size, and new large sweeps of `soak`.
 The manual was not reread as a whole, and only the peak's figures were measured again. Most new cases ran fewer than ten times.
 
-`LongShortageTest`'s case of coordinators began to fail `no-match-forgotten` just before the release. It is untraced, and is now an expected failure of gateway-overload. It still demands the limits on locks and commands.
+`LongShortageTest`'s case of coordinators began to fail `no-match-forgotten` just before the release. It fails without the later fixes too, so the shorter name of the version probably moved its timing. It is untraced, and is now an expected failure of gateway-overload. It still demands the limits on locks and commands.
 
 By reading only: a commit that is proposed just before a stall may take an event past its expiry; a new leader counts two periods for an idle loop; the console's age of a request can stop while a phone sleeps.
 
@@ -34,9 +35,9 @@ By reading only: a commit that is proposed just before a stall may take an event
 | part | result |
 |---|---|
 | Ages of requests | It found three regressions and a looser check in the fix that was undone, and a new case that failed now and then. |
-| Equipment | It found two regressions, and both changes were undone. It accepted the change to `Calm`. |
+| Equipment | It found three regressions. Two changes were undone, and resent-mqtt-reports-stop-a-rule is open. It accepted the change to `Calm`. |
 | The loop's step | Only read. Two leads: an input that keeps changing may starve a loop, and a saturated step may commit an old integral. |
-| Alarms, records, `replay` and the refused read of a setting | Not tried. The changes to `AuditStoreTest` and `LongShortageTest` have had no review. |
+| Alarms, records, `replay` and the refused read of a setting | Not tried. A review accepted the change to `AuditStoreTest`. That to `LongShortageTest` has had none. |
 
 ## Runs of the promise checks
 
