@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.rouse</groupId>
   <artifactId>rouse</artifactId>
-  <version>0.4.1</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Rouse</name>
   <description>All-or-nothing automation rules over sleepy wireless devices</description>

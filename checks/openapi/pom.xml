@@ -5,7 +5,7 @@
   <!-- A stranger's project: it has no parent, and knows Rouse only by the description that -Ddescription.file names. -->
   <groupId>org.rouse</groupId>
   <artifactId>rouse-openapi-check</artifactId>
-  <version>0.4.1</version>
+  <version>0.5.0</version>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.rouse</groupId>
     <artifactId>rouse</artifactId>
-    <version>0.4.1</version>
+    <version>0.5.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>rouse-device</artifactId>
