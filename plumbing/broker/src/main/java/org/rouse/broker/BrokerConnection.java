@@ -12,6 +12,8 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
 import com.hivemq.client.mqtt.mqtt5.message.auth.Mqtt5SimpleAuth;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -84,6 +86,7 @@ public final class BrokerConnection {
 
     public void connect() throws IOException, InterruptedException {
         connections.incrementAndGet();
+        lookUpHost();
         CompletableFuture<?> connecting = client.connectWith()
                 .cleanStart(true)
                 .keepAlive(KEEP_ALIVE_S)
@@ -100,6 +103,15 @@ public final class BrokerConnection {
             // The library waits longer than this. A session that opened now would have no subscription, for good.
             var unused = connecting.thenCompose(late -> client.disconnect());
             throw failed;
+        }
+    }
+
+    /** The library looks the name up on a thread that other connections share. After this it finds the answer in Java's cache. */
+    private void lookUpHost() throws IOException {
+        try {
+            var unused = InetAddress.getAllByName(client.getConfig().getServerHost());
+        } catch (UnknownHostException unknown) {
+            throw new IOException("the broker: " + unknown.getMessage(), unknown);
         }
     }
 

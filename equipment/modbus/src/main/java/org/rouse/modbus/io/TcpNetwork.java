@@ -1,5 +1,7 @@
 package org.rouse.modbus.io;
 
+import static java.util.Objects.requireNonNull;
+
 import com.digitalpetri.modbus.tcp.Netty;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -13,6 +15,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.net.InetAddress;
+import org.jspecify.annotations.Nullable;
 import org.rouse.modbus.ModbusNetwork;
 import org.rouse.platform.Loop;
 
@@ -22,24 +26,42 @@ public final class TcpNetwork implements ModbusNetwork {
     private static final int LENGTH_OFFSET = 4;
 
     private final Loop loop;
+    private final HostNames names;
 
     public TcpNetwork(Loop loop) {
+        this(loop, InetAddress::getByName);
+    }
+
+    TcpNetwork(Loop loop, HostNames.Resolver resolver) {
         this.loop = loop;
+        names = new HostNames(resolver);
     }
 
     @Override
     public Connection connect(String host, int port, Listener listener) {
-        return new Socket(host, port, listener);
+        Socket socket = new Socket(listener);
+        // Netty would look the name up on its one thread, which all the equipment of the process shares.
+        var unused = names.lookUp(host).whenComplete((address, failure) -> {
+            if (failure == null) {
+                socket.tell(() -> socket.open(address, port));
+            } else {
+                socket.end(failure.toString());
+            }
+        });
+        return socket;
     }
 
     private final class Socket extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
         private final Listener listener;
-        private final Channel channel;
-        /** Only the loop touches it. */
+        // Only the loop touches these two.
+        private @Nullable Channel channel;
         private boolean isOver;
 
-        Socket(String host, int port, Listener listener) {
+        Socket(Listener listener) {
             this.listener = listener;
+        }
+
+        void open(InetAddress address, int port) {
             ChannelFuture connecting = new Bootstrap()
                     .group(Netty.sharedEventLoop())
                     .channel(NioSocketChannel.class)
@@ -55,7 +77,7 @@ public final class TcpNetwork implements ModbusNetwork {
                                             Socket.this);
                         }
                     })
-                    .connect(host, port);
+                    .connect(address, port);
             channel = connecting.channel();
             var unused = connecting.addListener(done -> {
                 if (!done.isSuccess()) {
@@ -66,13 +88,14 @@ public final class TcpNetwork implements ModbusNetwork {
 
         @Override
         public void send(byte[] frame) {
-            var unused = channel.writeAndFlush(Unpooled.wrappedBuffer(frame), channel.voidPromise());
+            Channel open = requireNonNull(channel);
+            var unused = open.writeAndFlush(Unpooled.wrappedBuffer(frame), open.voidPromise());
         }
 
         @Override
         public void reset() {
             isOver = true;
-            if (channel.isRegistered()) {
+            if (channel != null && channel.isRegistered()) {
                 var unused = channel.close();
             }
         }

@@ -8,11 +8,13 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.rouse.modbus.ModbusNetwork;
@@ -29,8 +31,8 @@ class TcpNetworkTest implements Loop, ModbusNetwork.Listener {
     void aConnectionIsResetSoThatNoAbandonedWriteIsSentAgain() throws IOException, InterruptedException {
         try (ServerSocket drive = listen()) {
             ModbusNetwork.Connection connection = connect(drive);
+            hear(1);
             try (Socket accepted = drive.accept()) {
-                hear(1);
                 connection.send(new byte[12]);
                 assertThat(accepted.getInputStream().readNBytes(12)).hasSize(12);
                 connection.reset();
@@ -44,6 +46,7 @@ class TcpNetworkTest implements Loop, ModbusNetwork.Listener {
     void framesComeWholeAndOneThatIsTooLongEndsTheConnection() throws IOException, InterruptedException {
         try (ServerSocket drive = listen()) {
             connect(drive);
+            hear(1);
             try (Socket accepted = drive.accept()) {
                 accepted.getOutputStream().write(HexFormat.of().parseHex(FRAME + FRAME + "00010000ffff01"));
                 hear(4);
@@ -51,6 +54,31 @@ class TcpNetworkTest implements Loop, ModbusNetwork.Listener {
         }
 
         assertThat(heard).containsExactly("opened", FRAME, FRAME, "closed");
+    }
+
+    @Test
+    void aNameThatIsSlowToLookUpDelaysNoOtherHostAndTakesOneThread() throws IOException, InterruptedException {
+        Semaphore nameServer = new Semaphore(0);
+        BlockingQueue<String> asked = new LinkedBlockingQueue<>();
+        TcpNetwork network = new TcpNetwork(this, host -> {
+            asked.add(host);
+            if (host.equals("meter")) {
+                nameServer.acquireUninterruptibly();
+                throw new UnknownHostException(host);
+            }
+            return InetAddress.getLoopbackAddress();
+        });
+        try (ServerSocket drive = listen()) {
+            network.connect("meter", drive.getLocalPort(), this).reset();
+            network.connect("meter", drive.getLocalPort(), this);
+            network.connect("fan", drive.getLocalPort(), this);
+            hear(1);
+            nameServer.release();
+            hear(2);
+        }
+
+        assertThat(heard).containsExactly("opened", "closed");
+        assertThat(asked).containsExactlyInAnyOrder("meter", "fan");
     }
 
     private static ServerSocket listen() throws IOException {
