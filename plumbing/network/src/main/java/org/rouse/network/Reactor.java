@@ -25,6 +25,8 @@ import org.rouse.network.TurnTaker.State;
 public final class Reactor implements AutoCloseable {
     /** A whole second, so that round times are the same on any clock that is made from the system's. */
     private static final long ORIGIN_NS = Math.floorDiv(System.nanoTime(), 1_000_000_000L) * 1_000_000_000L;
+
+    private static final BootClock CLOCK = new BootClock(() -> (System.nanoTime() - ORIGIN_NS) / 1_000);
     /** How long work waits before it is worth another thread. */
     private static final long PATIENCE_US = 2_000;
 
@@ -106,7 +108,7 @@ public final class Reactor implements AutoCloseable {
     }
 
     static long nowUs() {
-        return (System.nanoTime() - ORIGIN_NS) / 1_000;
+        return CLOCK.nowUs();
     }
 
     boolean isShared() {

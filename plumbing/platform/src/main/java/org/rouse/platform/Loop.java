@@ -4,7 +4,7 @@ package org.rouse.platform;
  * What runs a state machine, one task at a time, and its clocks. Only {@link #execute} may be called from another thread.
  */
 public interface Loop {
-    /** Monotonic time, comparable only within this process. */
+    /** Monotonic time, comparable only within this process. It counts a suspension of the machine, if the system knows of that. */
     long nowUs();
 
     /** Time since 1970. It may jump, so no time-out or age is measured by it. */
