@@ -6,10 +6,8 @@ import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -18,8 +16,8 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
-import java.util.Objects;
 import java.util.Set;
+import org.rouse.platform.files.DurableFiles;
 
 /** Files that only their owner may read, from the moment they exist. No error quotes what is in one. */
 final class SecretFiles {
@@ -28,20 +26,12 @@ final class SecretFiles {
     private SecretFiles() {}
 
     static Path folder(Path folder) throws IOException {
-        if (!Files.isDirectory(folder)) {
-            Path parent = folder(parent(folder));
-            Files.createDirectories(folder, asFileAttribute(fromString("rwx------")));
-            sync(parent);
-        }
-        return folder;
+        return DurableFiles.createFolders(folder, asFileAttribute(fromString("rwx------")));
     }
 
     /** After a power cut the file is as it was or as it should be, and so are those that were written before it. */
     static void write(Path file, String text) throws IOException {
-        Path draft = file.resolveSibling(file.getFileName() + ".new");
-        Files.deleteIfExists(draft);
-        sync(Files.writeString(Files.createFile(draft, asFileAttribute(fromString("rw-------"))), text + "\n"));
-        sync(parent(Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE)));
+        DurableFiles.replace(file, (text + "\n").getBytes(UTF_8), asFileAttribute(fromString("rw-------")));
     }
 
     static String read(Path file) throws IOException {
@@ -83,16 +73,6 @@ final class SecretFiles {
 
     static IOException damaged(Path file, Exception cause) {
         return new IOException(file + " is damaged; copy it again from where 'rouse init' made it", cause);
-    }
-
-    private static Path parent(Path path) {
-        return Objects.requireNonNull(path.toAbsolutePath().getParent());
-    }
-
-    private static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
     }
 
     private static String pem(String label, byte[] encoded) {

@@ -3,14 +3,13 @@ package org.rouse.node;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.rouse.platform.files.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,11 +52,7 @@ final class MarksFile {
     private void writeNewest() {
         byte[] marks = requireNonNull(unwritten.getAndSet(null));
         try {
-            Path draft = Files.write(Files.createDirectories(folder).resolve(name + ".new"), marks);
-            try (FileChannel channel = FileChannel.open(draft)) {
-                channel.force(true);
-            }
-            Files.move(draft, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.replace(DurableFiles.createFolders(folder).resolve(name), marks);
         } catch (IOException e) {
             complain(e);
         }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +28,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.rouse.cli.Main;
+import org.rouse.platform.files.DurableFiles;
 
 /** Who may import whom. It lives here because this module sees all the others. */
 class ArchitectureTest {
@@ -102,6 +104,7 @@ class ArchitectureTest {
             "org\\.rouse\\.replication\\.disk\\.file\\..*",
             "org\\.rouse\\.(proxy|modbus|bacnet|mqttdevices)\\.io\\..*",
             "org\\.rouse\\.broker\\..*",
+            "org\\.rouse\\.platform\\.files\\..*",
             "java\\.util\\.Timer",
             "java\\.util\\.concurrent\\.(\\w*Executor\\w+|ForkJoin\\w+|ThreadLocalRandom|locks\\.LockSupport)",
             "java\\.security\\.SecureRandom",
@@ -171,6 +174,16 @@ class ArchitectureTest {
     @Test
     void protocolCodeTouchesNoClockThreadSocketOrUnseededRandomSource() {
         sealedOff(PROTOCOL).check(PRODUCT);
+    }
+
+    @Test
+    void filesAreReplacedInOnePlace() {
+        noClasses()
+                .that()
+                .doNotBelongToAnyOf(DurableFiles.class)
+                .should()
+                .accessField(StandardCopyOption.class, "ATOMIC_MOVE")
+                .check(PRODUCT);
     }
 
     @Test

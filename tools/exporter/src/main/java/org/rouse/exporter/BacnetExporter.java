@@ -1,12 +1,7 @@
 package org.rouse.exporter;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +22,7 @@ import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
 import org.rouse.platform.Loop;
+import org.rouse.platform.files.DurableFiles;
 import org.rouse.rules.Names;
 import org.rouse.site.ListedPoint;
 
@@ -160,10 +156,7 @@ public final class BacnetExporter {
         siteVersion = version;
         wasWithoutTheCluster = false;
         try {
-            Files.move(
-                    Files.writeString(Path.of(pointsCopy + ".new"), table, CREATE, TRUNCATE_EXISTING, WRITE, SYNC),
-                    pointsCopy,
-                    ATOMIC_MOVE);
+            DurableFiles.replace(pointsCopy, table.getBytes(StandardCharsets.UTF_8));
         } catch (IOException failure) {
             log.accept(pointsCopy + " cannot be written, so this server could not start while its site's line is down: "
                     + failure);

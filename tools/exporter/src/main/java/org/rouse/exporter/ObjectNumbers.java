@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,6 +13,7 @@ import java.util.Set;
 import java.util.zip.CRC32;
 import org.apache.commons.csv.CSVFormat;
 import org.rouse.bacnet.codec.ObjectId;
+import org.rouse.platform.files.DurableFiles;
 import org.rouse.site.BacnetLink;
 import org.rouse.site.BacnetType;
 import org.rouse.site.Mistake;
@@ -69,14 +68,7 @@ final class ObjectNumbers {
         if (ids.size() > before) {
             List<String> lines = new ArrayList<>(List.of(String.join(",", COLUMNS)));
             ids.forEach((named, id) -> lines.add(CSVFormat.DEFAULT.format(named.type, id.instance(), named.name)));
-            Path next = file.resolveSibling(file.getFileName() + ".next");
-            Files.write(
-                    next,
-                    lines,
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.TRUNCATE_EXISTING,
-                    StandardOpenOption.DSYNC);
-            Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.replace(file, (String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8));
         }
         return numbered;
     }

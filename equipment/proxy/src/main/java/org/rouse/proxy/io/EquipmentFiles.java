@@ -1,9 +1,5 @@
 package org.rouse.proxy.io;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -12,12 +8,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.rouse.messages.proto.WrittenOutputs;
 import org.rouse.platform.Loop;
+import org.rouse.platform.files.DurableFiles;
 import org.rouse.proxy.EquipmentStore;
 import org.rouse.proxy.OutputRecords;
 
@@ -45,7 +41,7 @@ final class EquipmentFiles implements EquipmentStore {
         this.loop = loop;
         this.fatal = fatal;
         if (!Files.exists(flashFile)) {
-            replace(flashFile, new byte[flashBytes]);
+            DurableFiles.replace(flashFile, new byte[flashBytes]);
         }
         flash = Arrays.copyOf(Files.readAllBytes(flashFile), flashBytes);
         outputs = Files.exists(outputsFile)
@@ -69,7 +65,7 @@ final class EquipmentFiles implements EquipmentStore {
                             kept.putByPoint(point, output);
                         }
                     });
-                    replace(file, kept.build().toByteArray());
+                    DurableFiles.replace(file, kept.build().toByteArray());
                 }
             }
         }
@@ -99,7 +95,7 @@ final class EquipmentFiles implements EquipmentStore {
 
     @Override
     public void writeOutputs(WrittenOutputs written, Runnable done) {
-        change(done, () -> replace(outputsFile, written.toByteArray()));
+        change(done, () -> DurableFiles.replace(outputsFile, written.toByteArray()));
     }
 
     @Override
@@ -121,14 +117,5 @@ final class EquipmentFiles implements EquipmentStore {
                         "the state of its equipment cannot be written to " + flashFile.getParent() + ": " + failure);
             }
         });
-    }
-
-    private static void replace(Path file, byte[] bytes) throws IOException {
-        Path next = file.resolveSibling(file.getFileName() + ".next");
-        Files.write(next, bytes, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
-        Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
-        try (FileChannel folder = FileChannel.open(file.toAbsolutePath().getParent(), READ)) {
-            folder.force(true);
-        }
     }
 }

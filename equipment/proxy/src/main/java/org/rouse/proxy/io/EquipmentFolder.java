@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.device.flash.FlashLayout;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.platform.Loop;
+import org.rouse.platform.files.DurableFiles;
 import org.rouse.proxy.EquipmentDisk;
 import org.rouse.proxy.EquipmentStore;
 
@@ -108,7 +109,7 @@ public final class EquipmentFolder implements EquipmentDisk {
     private void lockFolder() throws IOException {
         if (lock == null) {
             FileChannel channel =
-                    FileChannel.open(Files.createDirectories(folder).resolve("lock"), CREATE, WRITE);
+                    FileChannel.open(DurableFiles.createFolders(folder).resolve("lock"), CREATE, WRITE);
             if (channel.tryLock() == null) {
                 channel.close();
                 throw new IOException("another process is using " + folder);

@@ -10,10 +10,10 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.rouse.platform.files.DurableFiles;
 
 /**
  * A backup while it is written, which only its owner can read. It is deleted unless it is kept, also at SIGTERM and Ctrl-C.
@@ -61,12 +61,7 @@ final class PartFile implements AutoCloseable {
     /** Replaces a file of the same folder, in one step that lasts through a power cut. */
     void keepAs(Path file) throws IOException {
         channel.force(true);
-        Files.move(path, file, StandardCopyOption.ATOMIC_MOVE);
-        if (Files.isReadable(folder)) {
-            try (FileChannel names = FileChannel.open(folder)) {
-                names.force(true);
-            }
-        }
+        DurableFiles.rename(path, file);
     }
 
     @Override

@@ -1,7 +1,6 @@
 package org.rouse.replication.disk.file;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -15,7 +14,6 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +29,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.platform.files.DurableFiles;
 import org.rouse.replication.disk.Disk;
 
 /** A folder on a real file system, with a thread for each lane. It is locked against a second process. */
@@ -62,11 +61,7 @@ public final class FileDisk implements Disk, Closeable {
                     new Writer(lane.name().toLowerCase(Locale.ROOT), lane == Lane.LOG ? LOG_ROOM_BYTES : 0, threads));
         }
         this.gate = gate;
-        this.folder = Files.createDirectories(folder).toAbsolutePath();
-        Path parent = this.folder.getParent();
-        if (parent != null) {
-            syncFolder(parent);
-        }
+        this.folder = DurableFiles.createFolders(folder).toAbsolutePath();
         lock = FileChannel.open(this.folder.resolve(LOCK_FILE), CREATE, WRITE);
         if (!tryLock()) {
             lock.close();
@@ -127,15 +122,8 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public synchronized byte[] secure(String file) throws IOException {
         byte[] bytes = Files.readAllBytes(folder.resolve(file));
-        Path copy = folder.resolve(COPY_FILE);
         try {
-            Files.deleteIfExists(copy);
-            Files.write(copy, bytes, CREATE_NEW, WRITE);
-            try (FileChannel channel = FileChannel.open(copy, WRITE)) {
-                channel.force(true);
-            }
-            Files.move(copy, folder.resolve(file), StandardCopyOption.ATOMIC_MOVE);
-            syncFolder(folder);
+            DurableFiles.replaceThrough(folder.resolve(COPY_FILE), folder.resolve(file), bytes);
         } catch (IOException failure) {
             throw new WriteException(file, failure);
         }
@@ -184,12 +172,6 @@ public final class FileDisk implements Disk, Closeable {
 
     private Writer writer(Lane lane) {
         return Objects.requireNonNull(writers.get(lane));
-    }
-
-    private static void syncFolder(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, READ)) {
-            channel.force(true);
-        }
     }
 
     private interface Change {
@@ -250,7 +232,7 @@ public final class FileDisk implements Disk, Closeable {
                 length = end;
                 open = channel;
                 openName = file;
-                syncFolder(folder);
+                DurableFiles.syncFolder(folder);
             }
             staging.clear();
             for (ByteBuffer piece : bytes) {
@@ -289,7 +271,7 @@ public final class FileDisk implements Disk, Closeable {
             }
             Files.deleteIfExists(folder.resolve(file));
             failed.remove(file);
-            syncFolder(folder);
+            DurableFiles.syncFolder(folder);
         }
 
         private void closeFile() throws IOException {
