@@ -15,8 +15,7 @@ A lone voter does not lead against the word of its building's gateway, if that h
 | Waiting for every gateway | A clinic with a dead gateway would not start while its line is down. |
 | Asking the devices | They know part numbers, and nothing of a store bag's commits. |
 
-**What no fix can do.** No gateway that knows of the move is heard: each is down, on 0.4.0, or has lost its disk too. In one run the coordinator's disk is its latest, and the clinic must serve. In the other it is from before the move.
-Disk and messages are the same in both, so it serves after 4.5 s, until a gateway or the line tells it otherwise.
+**With no gateway that knows of the move,** 0.4.1 served after 4.5 s. [It now waits for a witness](bug-lone-old-disk-serves-a-moved-building.md).
 
 **Cost.** One small file at each gateway, written when the directory changes. After a building has left a lone site, two messages a second from each of its gateways.
 

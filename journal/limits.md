@@ -8,7 +8,7 @@ Anything else becomes a limit only with two runs that Rouse cannot tell apart an
 | why | entries |
 |---|---|
 | No protocol can know more. | slow-log-ages-a-vote, slow-log-stops-sensor-rules, late-handover-splits-a-match, long-lockout, dead-sensor-counts, [new-request-is-superseded](bug-new-request-is-superseded.md) |
-| A majority is gone, or a disk cannot be vouched for. | locks-across-sites, three-need-all-three, restart-waits-for-the-other-of-two, disks-fill-without-warning, [forced-recovery-loses-a-far-tuple](bug-forced-recovery-loses-a-far-tuple.md), the rest of [lone-site-trusts-an-old-disk](bug-lone-site-trusts-an-old-disk.md), and the lock of reader-in-doubt-blinds-a-sensor |
+| A majority is gone, or a disk cannot be vouched for. | locks-across-sites, three-need-all-three, restart-waits-for-the-other-of-two, disks-fill-without-warning, [forced-recovery-loses-a-far-tuple](bug-forced-recovery-loses-a-far-tuple.md), and the lock of reader-in-doubt-blinds-a-sensor |
 | Modbus and BACnet have no lock and no compare-and-set. | covered-foreign-slot-is-erased, override-is-overwritten, old-gateway-writes-after-a-forced-move, wired-votes-yes-and-refuses, drive-locked-out-after-power-blip, wired-timed-hold-outlasts |
 | The channel cannot carry it. | wide-read-never-commits, if it is refused with its cause; matches that are shorter than a wake period |
 | It was chosen, and is told. | skipped-readings, holds-end-early, later-hold-splits-a-commit |

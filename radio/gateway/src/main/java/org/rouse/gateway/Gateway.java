@@ -131,6 +131,7 @@ public final class Gateway {
             if (directory.isCoordinator(from)) {
                 GatewayDirectory answer = GatewayDirectory.parseFrom(bytes);
                 directory.receive(from, answer);
+                memory.confirm(answer);
                 memory.heedTheCatalog(answer.getCatalogVersion());
             } else {
                 droppedMessages++;

@@ -210,6 +210,10 @@ final class AdminRoutes {
         confirm(call, coordinator.removeCoordinator(call.path("name"), by.name()));
     }
 
+    void vouch(Call call, TokenGrant by) {
+        confirm(call, coordinator.vouchFor(Spelling.composed(call.path("name")), by.name()));
+    }
+
     void setReplicas(Call call, TokenGrant by) {
         int replicas = (int) RequestFields.positive("count", call.path("count"), Integer.MAX_VALUE);
         call.await(

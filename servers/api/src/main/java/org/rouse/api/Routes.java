@@ -206,6 +206,8 @@ final class Routes {
                 .handler(forRole(ADMIN, (call, token) -> admin.apply(call).addCoordinator(call, token)));
         router.delete("/v1/coordinators/:name")
                 .handler(forRole(ADMIN, (call, token) -> admin.apply(call).removeCoordinator(call, token)));
+        router.put("/v1/vouched/:name")
+                .handler(forRole(ADMIN, (call, token) -> admin.apply(call).vouch(call, token)));
         router.put("/v1/replicas/:count")
                 .handler(forRole(ADMIN, (call, token) -> admin.apply(call).setReplicas(call, token)));
         router.get("/metrics").handler(forRole(VIEWER, (call, token) -> health.metrics(call)));

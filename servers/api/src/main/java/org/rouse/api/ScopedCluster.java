@@ -263,6 +263,11 @@ record ScopedCluster(Coordinator whole, TokenGrant grant, Call call) implements 
     }
 
     @Override
+    public CompletableFuture<Void> vouchFor(String building, String by) {
+        throw denied();
+    }
+
+    @Override
     public CompletableFuture<Void> setReplicas(int replicas, String by) {
         throw denied();
     }

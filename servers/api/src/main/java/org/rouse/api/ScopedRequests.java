@@ -131,7 +131,7 @@ final class ScopedRequests {
                 require(request.getMend().hasReplacementsOf() && readable.isEverywhere(), "do this in", building);
                 yield request;
             }
-            case DUMP, DISABLE, RAISE, ROLL, BAR, RENAME_NOTICE, RESTORE_AUDIT, KIND_NOT_SET ->
+            case DUMP, DISABLE, RAISE, ROLL, BAR, RENAME_NOTICE, RESTORE_AUDIT, VOUCHED, KIND_NOT_SET ->
                 throw Rejection.outOfScope(token, "do this");
         };
     }

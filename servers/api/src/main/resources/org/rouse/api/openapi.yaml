@@ -718,6 +718,15 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/vouched/{name}:
+    parameters:
+      - {name: name, in: path, required: true, example: clinic, description: A building., schema: {type: string}}
+    put:
+      operationId: vouch
+      summary: Let this coordinator, the only one at its site, serve a building from its disk with no other witness. Needs the role admin.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/replicas/{count}:
     parameters:
       - {name: count, in: path, required: true, example: 5, description: 3 or 5., schema: {type: integer}}

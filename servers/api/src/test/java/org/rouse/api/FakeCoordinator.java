@@ -221,6 +221,11 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
+    public CompletableFuture<Void> vouchFor(String building, String by) {
+        return CompletableFuture.allOf();
+    }
+
+    @Override
     public CompletableFuture<Void> handOver() {
         return CompletableFuture.allOf();
     }

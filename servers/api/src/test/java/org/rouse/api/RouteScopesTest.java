@@ -92,6 +92,7 @@ class RouteScopesTest extends ApiFixture {
             DELETE /v1/tokens/:name whole
             PUT /v1/coordinators/:name whole
             DELETE /v1/coordinators/:name whole
+            PUT /v1/vouched/:name whole
             PUT /v1/replicas/:count whole
             """;
 

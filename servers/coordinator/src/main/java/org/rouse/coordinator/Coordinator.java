@@ -176,6 +176,9 @@ public interface Coordinator {
     /** Starts to give every shard, and the catalog, this many members. They go on serving meanwhile. */
     CompletableFuture<Void> setReplicas(int replicas, String by);
 
+    /** An operator's word that this node's disk is fit to serve a building that it holds alone. It completes once that is in the audit. */
+    CompletableFuture<Void> vouchFor(String building, String by);
+
     /** Gives away every leadership of this node, and takes no more. It completes when none is left. */
     CompletableFuture<Void> handOver();
 }

@@ -37,6 +37,7 @@ import org.rouse.messages.proto.Revocations;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Unit;
+import org.rouse.messages.proto.Vouched;
 import org.rouse.messages.proto.Warrant;
 import org.rouse.platform.Transport;
 import org.rouse.rules.Names;
@@ -475,6 +476,18 @@ public final class CoordinatorNode implements Coordinator {
     @Override
     public CompletableFuture<Void> setReplicas(int replicas, String by) {
         return change(CatalogRequest.newBuilder().setBy(by).setSetReplicas(replicas));
+    }
+
+    @Override
+    public CompletableFuture<Void> vouchFor(String building, String by) {
+        return OperatorsWord.give(
+                hostedGroups,
+                building,
+                Vouched.newBuilder()
+                        .setBy(by)
+                        .setWhy(reason.get())
+                        .setCoordinator(name())
+                        .build());
     }
 
     @Override

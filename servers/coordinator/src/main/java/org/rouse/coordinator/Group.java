@@ -8,12 +8,12 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.rouse.coordinator.peers.Departures;
 import org.rouse.coordinator.peers.GuardedTransport;
 import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.peers.LeaderEndpoint;
 import org.rouse.coordinator.peers.NodeHeartbeats;
 import org.rouse.coordinator.peers.ReplicatedService;
+import org.rouse.coordinator.peers.Testimony;
 import org.rouse.coordinator.proto.Lead;
 import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Placement;
@@ -63,7 +63,7 @@ final class Group {
             ReplicaNode replicas,
             NodeHeartbeats peers,
             SiteReach reach,
-            Departures departures,
+            Testimony testimony,
             List<String> listed,
             ListedPlaces places,
             boolean listsTheFirst) {}
@@ -164,6 +164,14 @@ final class Group {
                 held.resign(held.term());
             }
         });
+    }
+
+    /** Whether this node holds the group alone at a site, by a disk for which nobody has vouched since its start. */
+    boolean lacksAWitness() {
+        return placement.getHoldersList().equals(List.of(self()))
+                && !placement.getSite().isEmpty()
+                && !hasRejoined()
+                && !node.testimony.vouchesFor(name);
     }
 
     /** Only on the loop. */

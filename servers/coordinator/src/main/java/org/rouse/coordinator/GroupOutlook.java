@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.rouse.coordinator.catalog.Directories;
-import org.rouse.coordinator.peers.Departures;
 import org.rouse.coordinator.peers.PeerSurvey;
+import org.rouse.coordinator.peers.Testimony;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Placement;
@@ -15,11 +15,8 @@ import org.rouse.replication.HostKnowledge;
 record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
     private static final String LISTENING = "listening for the other coordinators";
     private static final String CATCHING_UP = "catching up, since its disk is older than another node's";
-    /** How long a site's only coordinator tries its line before it takes that for down. */
+    /** How long a site's only coordinator tries its line, which knows best, before it goes by a gateway. */
     private static final long TRYING_THE_LINE_US = 3_000_000;
-
-    /** After a power cut its gateways start with it, and a slow one takes longer to connect. A start has 5 s. */
-    private static final long AWAITING_A_GATEWAY_US = 4_500_000;
 
     @Override
     public String againstFounding() {
@@ -84,7 +81,7 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
 
     /** A move that has only begun cannot end without the member, so it stops none whose log is known to be its latest. */
     String againstIgnoringAGateway(boolean vouchedFor) {
-        Departures.Departure word = node.departures().of(group.name());
+        Testimony.Departure word = node.testimony().departureOf(group.name());
         return word == null
                         || (vouchedFor && !word.complete())
                         || group.wasForced()
@@ -101,19 +98,35 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
     }
 
     private String againstTrustingTheDirectory(PeerSurvey census) {
-        List<String> witnesses =
-                new Witnesses(node, census).rememberingFor(group.placement().getSite());
-        if (witnesses.size() <= 1
-                && !group.placement().getSite().isEmpty()
-                && !isInTouchWithTheCatalog(census)
-                && !node.peers()
-                        .hasListenedFor(
-                                node.departures().hasHeardAGateway() ? TRYING_THE_LINE_US : AWAITING_A_GATEWAY_US)) {
-            return LISTENING;
+        String site = group.placement().getSite();
+        if (!new Witnesses(node, census).areOthersAt(site)) {
+            return againstGoingUnwitnessed(census);
         }
+        List<String> witnesses = new Witnesses(node, census).rememberingFor(site);
         node.peers().visit(witnesses);
         return againstActingUnheard(
                 census, witnesses, 1, "going on from a disk that may be from before the cluster grew");
+    }
+
+    /** For a site's only coordinator. While the catalog has no leader, most coordinators together speak for the line. */
+    private String againstGoingUnwitnessed(PeerSurvey census) {
+        if (isInTouchWithTheCatalog(census) || node.testimony().hasAnOperatorsWord(group.name())) {
+            return "";
+        }
+        if (!node.peers().hasListenedFor(TRYING_THE_LINE_US)) {
+            return LISTENING;
+        }
+        if (node.testimony().vouchesFor(group.name())) {
+            return "";
+        }
+        List<String> all = new Witnesses(node, census).rememberingFor("");
+        node.peers().visit(all);
+        return all.size() > 1
+                        && againstActingUnheard(census, all, 1, "going on").isEmpty()
+                ? ""
+                : "waiting for its line or for one of its gateways, to vouch that this disk is not an old copy."
+                        + " If you know that " + group.name()
+                        + " has not been moved away, run at this site: rouse vouch " + group.name();
     }
 
     /** Any holder may have become a voter in a log that this disk has forgotten, so each must show that its own is no newer. */

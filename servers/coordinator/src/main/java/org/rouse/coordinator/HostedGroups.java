@@ -23,11 +23,11 @@ import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.catalog.KeptSites;
 import org.rouse.coordinator.catalog.RevocationBackup;
 import org.rouse.coordinator.catalog.Tokens;
-import org.rouse.coordinator.peers.Departures;
 import org.rouse.coordinator.peers.GatewayService;
 import org.rouse.coordinator.peers.GuardedTransport;
 import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.peers.NodeHeartbeats;
+import org.rouse.coordinator.peers.Testimony;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Lead;
@@ -106,7 +106,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
         transport = new GuardedTransport(resources.transport(), this::isCoordinator);
         peers = new NodeHeartbeats(resources.standIn(), resources.loops(), resources.machineUs(), transport, this);
         reach = new SiteReach(self(), peers, loop);
-        Departures departures = new Departures(self(), building -> {
+        Testimony testimony = new Testimony(self(), building -> {
             Group departed = group(building);
             if (departed != null) {
                 departed.resignIfDeparted();
@@ -123,12 +123,13 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
                         settings.logSizes()),
                 peers,
                 reach,
-                departures,
+                testimony,
                 founding.getCoordinatorsList().stream().map(Seat::getNode).toList(),
                 places,
                 settings.listsTheFirst());
         onDisk = new HashSet<>(shared.replicas().groupsOnDisk());
-        desk = new GatewayService(loop, transport, departures, () -> doubts().hasTheLatest());
+        desk = new GatewayService(loop, transport, testimony, () -> doubts().hasTheLatest(), () -> groups.stream()
+                .anyMatch(Group::lacksAWitness));
         VolumeHost volumes = new VolumeHost(disk, resources.background(), transport, listener::fatal, this::contained);
         ShardHost shardHost = new NodeShardHost(
                 this, resources, listener, heapLimits, settings.logSizes().sharedFileBytes());
@@ -178,6 +179,14 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
 
     NodeHeartbeats peers() {
         return peers;
+    }
+
+    Group.Node shared() {
+        return shared;
+    }
+
+    Testimony testimony() {
+        return shared.testimony();
     }
 
     NodeAlarms alarms() {

@@ -14,7 +14,7 @@ import org.rouse.coordinator.proto.Seat;
  * group of no site. The member takes in no other until most of the other witnesses have that news on disk, and after a start it leads
  * only on word from most witnesses. The two sets share a node other than the member, so an earlier disk always meets the news.
  *
- * <p>A site's only coordinator has just its gateways while its line is down. See journal/bug-lone-site-trusts-an-old-disk.md.
+ * <p>A site's only coordinator has none. It goes by its line, or else by {@link org.rouse.coordinator.peers.Testimony}.
  */
 record Witnesses(Group.Node node, PeerSurvey census) {
 
@@ -40,6 +40,11 @@ record Witnesses(Group.Node node, PeerSurvey census) {
                             || census.own().getVersion() == 0;
                 })
                 .toList();
+    }
+
+    /** False just for a site's only coordinator. */
+    boolean areOthersAt(String site) {
+        return site.isEmpty() || rememberingFor(site).size() > 1;
     }
 
     /** Whether enough have a directory of this version. An earlier disk may keep the group at this node's site or at none. */

@@ -2,11 +2,15 @@ package org.rouse.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.AskDirectory;
+import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
 import org.rouse.site.Place;
 
@@ -113,17 +117,39 @@ class EarlierDiskTest {
     }
 
     @Test
-    void aSitesOnlyCoordinatorStartsWithItsLineDownAfterABuildingHasMovedToIt() {
+    void aSitesOnlyCoordinatorStartsWithItsLineDownAfterABuildingHasMovedToIt() throws InvalidProtocolBufferException {
         MovingBuilding clinic = new MovingBuilding(SITE_OF_THREE.subList(0, 4), ",");
         clinic.operator.commit(1, "b1", "first");
         clinic.moveTo("north,1");
+        clinic.cluster.places.put("b1/gw", new Place("north", ""));
+        TestCluster.Life gateway = clinic.cluster.connect("b1/gw");
+        CompletableFuture<byte[]> kept = new CompletableFuture<>();
+        gateway.listen("directory", gateway, (from, bytes) -> kept.complete(bytes));
+        gateway.send(TestCluster.name(4), "directory", new byte[0]);
+        AskDirectory word = AskDirectory.newBuilder()
+                .setNewest(GatewayDirectory.parseFrom(clinic.cluster.await(kept)))
+                .build();
         clinic.cluster.linesDown.add("north");
         clinic.operator.kill(4);
         clinic.operator.start(4);
+        gateway.after(500_000, () -> gateway.send(TestCluster.name(4), "directory", word.toByteArray()));
         clinic.cluster.runUntil(clinic.cluster.node(4)::hasRejoined, 5);
 
         clinic.operator.commit(4, "b1", "second");
         assertThat(clinic.operator.notes(4, "b1")).isEqualTo(2);
+    }
+
+    @Test
+    void mostCoordinatorsVouchForASitesOnlyOneWhileTheCatalogHasNoLeader() {
+        MovingBuilding clinic = new MovingBuilding(SITE_OF_THREE.subList(0, 4), "north,1");
+        clinic.operator.kill(1, 2, 3, 4);
+        clinic.operator.start(4, 1);
+        clinic.operator.waitS(20);
+        assertThat(clinic.operator.put(4, "b1", "first").getUnavailable()).contains("rouse vouch");
+
+        clinic.operator.start(2);
+        clinic.operator.waitS(5);
+        clinic.operator.commit(4, "b1", "first");
     }
 
     @ParameterizedTest

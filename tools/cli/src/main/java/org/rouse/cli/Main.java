@@ -41,6 +41,7 @@ import org.rouse.cli.recovery.PauseCommand;
 import org.rouse.cli.recovery.ReplaceCommand;
 import org.rouse.cli.recovery.RestoreCommand;
 import org.rouse.cli.recovery.ResumeCommand;
+import org.rouse.cli.recovery.VouchCommand;
 import org.rouse.cli.site.ApplyCommand;
 import org.rouse.cli.site.CheckCommand;
 import org.rouse.cli.site.DisableCommand;
@@ -154,6 +155,7 @@ public final class Main {
         commands.put("logout", LogoutCommand.class);
         commands.put("whoami", WhoamiCommand.class);
         commands.put("member", MemberCommand.class);
+        commands.put("vouch", VouchCommand.class);
         return commands;
     }
 

@@ -469,6 +469,11 @@ public final class RouseClient {
         callPatiently("PUT", "/v1/replicas/" + replicas, Map.of(), Object.class);
     }
 
+    /** Lets the server, a site's only coordinator, serve the building from its disk with no other witness. */
+    public void vouchFor(String building) {
+        callPatiently("PUT", "/v1/vouched/" + encode(building), Map.of(), Object.class);
+    }
+
     public void removeCoordinator(String name) {
         change("DELETE", "/v1/coordinators/" + encode(name), Map.of(), Object.class);
     }

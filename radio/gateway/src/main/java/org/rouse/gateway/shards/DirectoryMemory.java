@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The newest directory that this gateway has had in any boot. By it the gateway shuns revoked coordinators from its start, and tells a
- * site's only coordinator that a building has left it. That one may start on an earlier disk with its line down, and hear nobody else.
+ * site's only coordinator whether a building is still its own. That one may start on an earlier disk with its line down, and hear nobody else.
  */
 public final class DirectoryMemory {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryMemory.class);
@@ -66,6 +66,17 @@ public final class DirectoryMemory {
         }
     }
 
+    /** Takes the word of a coordinator that has found a witness since it sent the directory that is kept. */
+    public void confirm(GatewayDirectory directory) {
+        GatewayDirectory newest = kept.getNewest();
+        if (newest.getUnvouched()
+                && !directory.getUnvouched()
+                && directory.getCluster() == newest.getCluster()
+                && directory.getVersion() == newest.getVersion()) {
+            keep(directory, kept.getLoneHostsList());
+        }
+    }
+
     /** If the catalog itself has an older directory, it has gone back to old disks, and the newer one is of a lost past. */
     public void heedTheCatalog(long itsVersion) {
         if (passedOver != null
@@ -95,17 +106,13 @@ public final class DirectoryMemory {
     private void remind() {
         reminder.cancel();
         GatewayDirectory newest = kept.getNewest();
-        List<String> formerHosts = kept.getLoneHostsList().stream()
-                .filter(host -> newest.getShardsList().stream()
-                        .anyMatch(shard -> !shard.getMembersList().equals(List.of(host))))
-                .toList();
-        if (!formerHosts.isEmpty()) {
+        if (kept.getLoneHostsCount() > 0) {
             byte[] word = AskDirectory.newBuilder()
                     .setVersion(newest.getVersion())
                     .setNewest(newest.toBuilder().clearLeastGenerations().clearIssuedAfterS())
                     .build()
                     .toByteArray();
-            formerHosts.forEach(host -> transport.send(host, Directory.MAILBOX, word));
+            kept.getLoneHostsList().forEach(host -> transport.send(host, Directory.MAILBOX, word));
             reminder = loop.after(REMIND_EVERY_US, this::remind);
         }
     }

@@ -22,7 +22,7 @@ class DirectoryMemoryTest implements Transport {
     private static final String CENTRE = "coordinator-1";
     private static final String CLINIC = "coordinator-2";
 
-    private final Set<String> addressed = new HashSet<>();
+    private final Set<String> told = new HashSet<>();
     private VirtualClock clock = new VirtualClock(0);
     private Map<String, Integer> shunned = Map.of();
     private Receiver directories = (from, bytes) -> {};
@@ -40,19 +40,34 @@ class DirectoryMemoryTest implements Transport {
     }
 
     @Test
-    void aLoneHostIsToldOnlyOnceItsBuildingHasLeftAndUntilAnotherClusterTakesOver() {
+    void aLoneHostIsToldWhoHasItsBuildingUntilAnotherClusterTakesOver() {
         start();
         hear(directory(7, 4, CLINIC));
-        assertThat(addressedLately()).doesNotContain(CLINIC);
+        assertThat(toldLately()).containsExactly(CLINIC);
 
         hear(directory(7, 5, CENTRE));
         start();
         hear(directory(7, 4, CLINIC));
-        assertThat(addressedLately()).contains(CLINIC);
+        assertThat(toldLately()).containsExactly(CENTRE);
 
         start();
         hear(directory(9, 2, CLINIC));
-        assertThat(addressedLately()).doesNotContain(CLINIC);
+        assertThat(toldLately()).containsExactly(CLINIC);
+    }
+
+    @Test
+    void aDirectoryFromAnUnvouchedDiskIsToldAsSuchUntilItIsConfirmed() {
+        start();
+        hear(directory(7, 4, CLINIC).setUnvouched(true));
+        start();
+        hear(directory(7, 4, CLINIC).setUnvouched(true));
+        hear(GatewayDirectory.newBuilder());
+        assertThat(toldLately()).containsExactly("unvouched");
+
+        hear(directory(7, 4, CLINIC));
+        start();
+        hear(directory(7, 4, CLINIC).setUnvouched(true));
+        assertThat(toldLately()).containsExactly(CLINIC);
     }
 
     @Test
@@ -67,12 +82,12 @@ class DirectoryMemoryTest implements Transport {
         clock.advance(10_000_000);
         hear(GatewayDirectory.newBuilder());
         hear(GatewayDirectory.newBuilder().setCatalogVersion(4));
-        assertThat(addressedLately()).as("on early word, or none").contains(CLINIC);
+        assertThat(toldLately()).as("on early word, or none").containsExactly(CENTRE);
 
         hear(GatewayDirectory.newBuilder().setCatalogVersion(5));
         assertThat(shunned).containsEntry("coordinator-3", 1);
         start();
-        assertThat(addressedLately()).isEmpty();
+        assertThat(toldLately()).containsExactly(CLINIC);
     }
 
     private void start() {
@@ -87,10 +102,11 @@ class DirectoryMemoryTest implements Transport {
         directories.receive(CENTRE, directory.build().toByteArray());
     }
 
-    private Set<String> addressedLately() {
-        addressed.clear();
+    /** Whom the clinic's coordinator is told has the building. */
+    private Set<String> toldLately() {
+        told.clear();
         clock.advance(1_000_000);
-        return addressed;
+        return told;
     }
 
     private static GatewayDirectory.Builder directory(long cluster, long version, String member) {
@@ -111,8 +127,12 @@ class DirectoryMemoryTest implements Transport {
     @Override
     public void send(String node, String mailbox, byte[] message) {
         try {
-            if (AskDirectory.parseFrom(message).hasNewest()) {
-                addressed.add(node);
+            GatewayDirectory newest = AskDirectory.parseFrom(message).getNewest();
+            if (node.equals(CLINIC) && newest.getShardsCount() > 0) {
+                told.add(
+                        newest.getUnvouched()
+                                ? "unvouched"
+                                : newest.getShards(0).getMembers(0));
             }
         } catch (InvalidProtocolBufferException e) {
             throw new AssertionError(e);

@@ -17,29 +17,31 @@ import org.rouse.platform.Transport;
 
 /** Tells each gateway that asks about the cells that it serves or backs up, and about no others. */
 public final class GatewayService {
-    /** A gateway that knows of a departure says so twice a second. */
-    private static final long HEARD_OUT_AFTER_US = 1_000_000;
-
-    private final Loop loop;
     private final GuardedTransport transport;
     private final Map<String, List<GatewayDirectory.Cell>> cellsByGateway = new HashMap<>();
     private final Map<String, Placement> shards = new HashMap<>();
-    private final Departures departures;
+    private final Testimony testimony;
     private final BooleanSupplier isLatest;
-    private boolean wasAsked;
+    private final BooleanSupplier isUnvouched;
     private Directory directory = Directory.getDefaultInstance();
 
-    public GatewayService(Loop loop, GuardedTransport transport, Departures departures, BooleanSupplier isLatest) {
-        this.loop = loop;
+    /** {@code isUnvouched} says whether the directory comes from a disk that still waits for a witness. */
+    public GatewayService(
+            Loop loop,
+            GuardedTransport transport,
+            Testimony testimony,
+            BooleanSupplier isLatest,
+            BooleanSupplier isUnvouched) {
+        this.isUnvouched = isUnvouched;
         this.isLatest = isLatest;
-        this.departures = departures;
+        this.testimony = testimony;
         this.transport = transport;
         transport.listen(GuardedTransport.DIRECTORY, loop, this::asked);
     }
 
     public void update(Directory newer) {
         directory = newer;
-        departures.forget();
+        testimony.forgetDepartures();
         cellsByGateway.clear();
         for (GatewayDirectory.Cell cell : newer.getCellsList()) {
             for (String gateway :
@@ -54,11 +56,8 @@ public final class GatewayService {
         try {
             AskDirectory ask = AskDirectory.parseFrom(message);
             hear(gateway, ask.getNewest());
-            if (!wasAsked) {
-                wasAsked = true;
-                loop.after(HEARD_OUT_AFTER_US, departures::heardAGatewayOut);
-            }
-            if (directory.getSiteVersion() > 0 && directory.getVersion() > ask.getVersion()) {
+            if (directory.getSiteVersion() > 0
+                    && (directory.getVersion() > ask.getVersion() || confirms(ask.getNewest()))) {
                 transport.send(
                         gateway, GuardedTransport.DIRECTORY, answer(gateway).toByteArray());
             } else if (ask.getWantsAnswer()) {
@@ -74,15 +73,26 @@ public final class GatewayService {
         }
     }
 
-    /** A gateway is believed about its own buildings only. */
-    private void hear(String gateway, GatewayDirectory newest) {
-        if (newest.getCluster() != directory.getCluster() || newest.getVersion() <= directory.getVersion()) {
+    private boolean confirms(GatewayDirectory kept) {
+        return kept.getUnvouched() && kept.getVersion() == directory.getVersion() && !isUnvouched.getAsBoolean();
+    }
+
+    /** A gateway is believed about its own buildings only. What it had from an unvouched disk is no word for that disk. */
+    private void hear(String gateway, GatewayDirectory kept) {
+        if (kept.getCluster() != directory.getCluster()) {
             return;
         }
+        boolean isNewer = kept.getVersion() > directory.getVersion();
         List<GatewayDirectory.Cell> cells = cellsByGateway.getOrDefault(gateway, List.of());
-        for (ShardMembers shard : newest.getShardsList()) {
-            if (cells.stream().anyMatch(cell -> cell.getBuildingsList().contains(shard.getBuilding()))) {
-                departures.note(gateway, shard);
+        for (ShardMembers shard : kept.getShardsList()) {
+            if (cells.stream().noneMatch(cell -> cell.getBuildingsList().contains(shard.getBuilding()))) {
+                continue;
+            }
+            boolean isOursAlone = shard.getMembersList().equals(List.of(transport.self()));
+            if (isOursAlone && !kept.getUnvouched()) {
+                testimony.noteAgreement(shard.getBuilding(), isNewer);
+            } else if (!isOursAlone && isNewer) {
+                testimony.noteDeparture(gateway, shard);
             }
         }
     }
@@ -102,6 +112,7 @@ public final class GatewayService {
         GatewayDirectory.Builder answer = GatewayDirectory.newBuilder()
                 .setCluster(directory.getCluster())
                 .setVersion(directory.getVersion())
+                .setUnvouched(isUnvouched.getAsBoolean())
                 .addAllCells(cells);
         cells.stream()
                 .flatMap(cell -> cell.getBuildingsList().stream())

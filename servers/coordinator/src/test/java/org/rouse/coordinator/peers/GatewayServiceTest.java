@@ -34,9 +34,12 @@ class GatewayServiceTest {
         var unused = new GatewayService(
                 new VirtualClock(0),
                 new GuardedTransport(transport, node -> false),
-                new Departures("coordinator-1", building -> {}),
+                new Testimony("coordinator-1", building -> {}),
                 () -> {
                     throw new AssertionError("the rest of the node does not exist yet");
+                },
+                () -> {
+                    throw new AssertionError("nor do its groups");
                 });
 
         receivers

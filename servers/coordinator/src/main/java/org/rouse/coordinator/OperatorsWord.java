@@ -1,0 +1,82 @@
+package org.rouse.coordinator;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.peers.Testimony;
+import org.rouse.coordinator.proto.Question;
+import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Vouched;
+import org.rouse.rules.Names;
+
+/** An operator's word for the disk of a site's only coordinator. It holds until that node stops, and goes into the building's audit. */
+final class OperatorsWord {
+    private static final long ASK_AGAIN_US = 1_000_000;
+
+    private final HostedGroups node;
+    private final String building;
+    private final CompletableFuture<Void> done = new CompletableFuture<>();
+
+    private OperatorsWord(HostedGroups node, String building) {
+        this.node = node;
+        this.building = building;
+    }
+
+    static CompletableFuture<Void> give(HostedGroups node, String building, Vouched word) {
+        OperatorsWord given = new OperatorsWord(node, building);
+        node.loop().execute(() -> given.take(word));
+        return given.done;
+    }
+
+    private void take(Vouched word) {
+        String objection = objection();
+        if (!objection.isEmpty()) {
+            done.completeExceptionally(new MistakeException(objection));
+            return;
+        }
+        node.testimony().noteAnOperatorsWord(building);
+        record(ShardRequest.newBuilder()
+                .setVouched(word)
+                .setOrderId(node.randomId())
+                .build());
+    }
+
+    private String objection() {
+        Group group = building.equals(Directories.CATALOG) ? null : node.group(building);
+        if (group == null) {
+            return node.self() + " knows no building " + Names.quoted(building)
+                    + Names.suggestion(building, node.directory().getBuildingsList());
+        }
+        List<String> holders = group.placement().getHoldersList();
+        if (holders.size() > 1
+                || new Witnesses(node.shared(), node.peers().census())
+                        .areOthersAt(group.placement().getSite())) {
+            return building
+                    + " is not kept by a site's only coordinator, so other coordinators must vouch for it; 'rouse status' says which";
+        }
+        if (!holders.contains(node.self())) {
+            return building + " is kept by " + holders.get(0) + "; give that coordinator's URL with --server";
+        }
+        Testimony.Departure departure = node.testimony().departureOf(building);
+        return departure == null
+                ? ""
+                : "the gateway " + departure.gateway() + " knows that " + building
+                        + " has been given to other coordinators, so this disk is old; bring the line back";
+    }
+
+    /** The word has taken effect, so this goes on though its caller has been told to ask again. */
+    private void record(ShardRequest request) {
+        node.call(building, Question.newBuilder().setShard(request).build(), result -> {
+            ShardReply reply = CoordinatorNode.shardReply(result);
+            if (!reply.hasUnavailable()) {
+                done.complete(null);
+                return;
+            }
+            done.completeExceptionally(new UnavailableException(reply.getUnavailable()));
+            if (objection().isEmpty()) {
+                node.loop().after(ASK_AGAIN_US, () -> record(request));
+            }
+        });
+    }
+}

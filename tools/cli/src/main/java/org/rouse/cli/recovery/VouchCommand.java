@@ -1,0 +1,41 @@
+package org.rouse.cli.recovery;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.rouse.cli.asking.ClusterOptions;
+import org.rouse.cli.asking.WhyOption;
+import org.rouse.cli.terminal.Exit;
+import org.rouse.cli.terminal.Output;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "vouch",
+        description =
+                "Let a site's only coordinator serve a building though neither its line nor a gateway can vouch for its disk.",
+        footer =
+                "%nIf the disk is a copy from before the building was moved away, what it commits is lost when the line returns.")
+@SuppressWarnings("NullAway.Init")
+public final class VouchCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "BUILDING")
+    private String building;
+
+    @Mixin
+    private WhyOption why;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        why.client(cluster).vouchFor(building);
+        output.result(
+                Map.of("name", building), () -> building + " is served, and the audit has your word for its disk.");
+        return Exit.FINE;
+    }
+}
