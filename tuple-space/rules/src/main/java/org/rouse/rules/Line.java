@@ -49,10 +49,22 @@ public sealed interface Line {
         return this instanceof Seek seek && seek.verb() == verb;
     }
 
-    /** A line that looks for a tuple. An {@code rd} whose bag is a glob is {@code rd all}. */
-    record Seek(Verb verb, String bag, List<Field> fields) implements Line {
+    /**
+     * A line that looks for a tuple. An {@code rd} whose bag is a glob is {@code rd all}.
+     *
+     * @param underHolds whether it asks only about an actuator's base value, whatever holds keep the output
+     */
+    record Seek(Verb verb, String bag, List<Field> fields, boolean underHolds) implements Line {
         public Seek {
             fields = List.copyOf(fields);
+        }
+
+        public Seek(Verb verb, String bag, List<Field> fields) {
+            this(verb, bag, fields, false);
+        }
+
+        public Seek withFields(List<Field> otherFields) {
+            return new Seek(verb, bag, otherFields, underHolds);
         }
 
         @Override
@@ -68,11 +80,11 @@ public sealed interface Line {
 
         @Override
         public Seek on(String otherBag) {
-            return new Seek(verb, otherBag, fields);
+            return new Seek(verb, otherBag, fields, underHolds);
         }
 
         public Seek as(Verb otherVerb) {
-            return new Seek(otherVerb, bag, fields);
+            return new Seek(otherVerb, bag, fields, underHolds);
         }
     }
 

@@ -111,12 +111,16 @@ final class LineReader {
         if (!quantified && Glob.isGlob(bag)) {
             throw Scope.misplacedGlob(bag, number);
         }
+        if (seek.under() != null && (verb == Line.Verb.GET || verb == Line.Verb.DROP)) {
+            throw new SyntaxException(number, "under holds is for a line that reads or commands an actuator");
+        }
         onClock = bag.equals(Names.CLOCK);
         List<Line.Field> fields = fields(seek.pattern());
         return new Line.Seek(
                 seek.bag.getType() == RuleLexer.ANY_OF ? Line.Verb.OR : verb,
                 bag.equals(Names.HEALTH) ? healthOf(fields.get(0)) : bag,
-                fields);
+                fields,
+                seek.under() != null);
     }
 
     /** The share of the bag {@code health} that has the device, whose name may still hold placeholders. */

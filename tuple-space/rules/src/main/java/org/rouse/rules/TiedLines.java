@@ -40,6 +40,11 @@ public final class TiedLines {
         return lines.stream().anyMatch(line -> line instanceof Line.Put put && put.underHolds());
     }
 
+    /** Whether a line reads {@code under holds}, which no coordinator before cluster version 6 can parse. */
+    public static boolean readsUnderHolds(List<Line> lines) {
+        return lines.stream().anyMatch(line -> line instanceof Line.Seek seek && seek.underHolds());
+    }
+
     private static boolean isToSamePlace(Line.Put one, Line.Put other) {
         return one.bag().equals(other.bag())
                 && one.fields().get(0).equals(other.fields().get(0));

@@ -94,14 +94,11 @@ final class Variables {
 
     private static Line renamed(Line line, Map<String, String> names) {
         if (line instanceof Line.Seek seek) {
-            return new Line.Seek(
-                    seek.verb(),
-                    seek.bag(),
-                    seek.fields().stream()
-                            .map(field -> names.containsKey(field.variable())
-                                    ? new Line.Field(names.get(field.variable()), field.condition())
-                                    : field)
-                            .toList());
+            return seek.withFields(seek.fields().stream()
+                    .map(field -> names.containsKey(field.variable())
+                            ? new Line.Field(names.get(field.variable()), field.condition())
+                            : field)
+                    .toList());
         }
         return line.withExpressions(expression -> renamed(expression, names));
     }

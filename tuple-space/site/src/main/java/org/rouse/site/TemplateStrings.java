@@ -44,10 +44,7 @@ final class TemplateStrings {
 
     Line filled(Line line) {
         if (line instanceof Line.Seek seek) {
-            return new Line.Seek(
-                    seek.verb(),
-                    seek.bag(),
-                    seek.fields().stream().map(this::filled).toList());
+            return seek.withFields(seek.fields().stream().map(this::filled).toList());
         }
         return line.withExpressions(this::filled);
     }

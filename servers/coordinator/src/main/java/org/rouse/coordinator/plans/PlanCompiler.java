@@ -269,6 +269,9 @@ public final class PlanCompiler {
             if (TiedLines.isWaivedIn(rule.lines())) {
                 plan(home).setHasUnderHolds(true);
             }
+            if (TiedLines.readsUnderHolds(rule.lines())) {
+                plan(home).setReadsUnderHolds(true);
+            }
             if (rule.acrossSites()) {
                 plan(home).setHasAcrossSites(true);
             }

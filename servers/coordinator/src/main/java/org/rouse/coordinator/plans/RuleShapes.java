@@ -62,9 +62,7 @@ final class RuleShapes {
         return print(rule, line -> {
             String bag = line.bag();
             if (line instanceof Line.Seek seek && Names.isHealth(seek.bag())) {
-                return new Line.Seek(
-                        seek.verb(),
-                        seek.bag(),
+                return seek.withFields(
                         seek.fields().stream().map(this::underNewName).toList());
             }
             if (Names.ALARMS.equals(bag)) {
@@ -146,9 +144,7 @@ final class RuleShapes {
         if (line instanceof Line.Put put) {
             return put.as("").on(bag).withFields(keepsFields ? put.fields() : List.of());
         }
-        return line instanceof Line.Seek seek
-                ? new Line.Seek(seek.verb(), bag, keepsFields ? seek.fields() : List.of())
-                : line;
+        return line instanceof Line.Seek seek ? seek.on(bag).withFields(keepsFields ? seek.fields() : List.of()) : line;
     }
 
     private static String print(Rule rule, UnaryOperator<Line> change) {

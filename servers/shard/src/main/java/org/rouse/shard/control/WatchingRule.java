@@ -14,6 +14,8 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.rules.matching.UsedValues;
+import org.rouse.shard.firing.HeldOutputs;
+import org.rouse.shard.firing.HoldLapses;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Disabled;
@@ -27,6 +29,7 @@ final class WatchingRule extends LoggedRule {
 
     private final List<Effect> leftLying = new ArrayList<>();
     private final UsedValues used;
+    private final HoldLapses lapses;
     private Loop.Timer timer = () -> {};
     private @Nullable Long matchSinceUs;
     private @Nullable Map<String, Value> recordedWith;
@@ -36,6 +39,7 @@ final class WatchingRule extends LoggedRule {
     WatchingRule(LeaderContext context, Home home, long id, Rule rule) {
         super(context, home, id, rule);
         used = new UsedValues(rule);
+        lapses = new HoldLapses(context, rule.when(), any -> reviewSoon());
     }
 
     /** A firing that waits for a tuple would go on when that comes. */
@@ -53,6 +57,7 @@ final class WatchingRule extends LoggedRule {
     @Override
     void review() {
         timer.cancel();
+        lapses.watch();
         leftLying.removeIf(take -> !isInItsBag((Effect.Take) take));
         if (!(Matcher.solve(rule.when(), Map.of(), after(leftLying)) instanceof Matcher.Solution match)) {
             endMatch();
@@ -110,7 +115,9 @@ final class WatchingRule extends LoggedRule {
     }
 
     private Bags after(List<Effect> effects) {
-        return (bag, pattern) -> Overlay.find(context.state().shardBags().find(bag, pattern), bag, pattern, effects);
+        return new HeldOutputs(
+                context,
+                (bag, pattern) -> Overlay.find(context.state().shardBags().find(bag, pattern), bag, pattern, effects));
     }
 
     private boolean isInItsBag(Effect.Take take) {

@@ -278,7 +278,7 @@ final class LineHistory {
 
     /** What these bags show the line, as a step that has yet to be dated. One tuple stands for all if the line asks nothing more of it. */
     Step look(Bags bags, Matcher.@Nullable Solution match) {
-        Iterator<Entry> found = bags.find(bag(), pattern);
+        Iterator<Entry> found = bags.seek(line, pattern);
         int most = hasVariables || line.is(Line.Verb.GET) ? mostTuples : 1 + takenFromBag;
         List<Entry> tuples = new ArrayList<>(1);
         while (tuples.size() < most && found.hasNext()) {

@@ -139,7 +139,8 @@ final class ProgramChooser {
 
     private Bags without(Predicate<String> hidden) {
         Bags all = bags.get();
-        return (bag, pattern) -> hidden.test(bag) ? Collections.emptyIterator() : all.find(bag, pattern);
+        return new HeldOutputs(
+                context, (bag, pattern) -> hidden.test(bag) ? Collections.emptyIterator() : all.find(bag, pattern));
     }
 
     private boolean isShunned(@Nullable String bag) {

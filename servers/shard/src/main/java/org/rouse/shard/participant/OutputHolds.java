@@ -4,6 +4,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Urgency;
@@ -88,6 +89,13 @@ final class OutputHolds {
                 .filter(top -> !isOwn(top)
                         && (op.getVerb() == Verb.RELEASE || !value(top).equals(value(op))))
                 .orElse(null);
+    }
+
+    /** The holds that keep an output now, or will as timed ones end. */
+    Stream<Op> keepers() {
+        return outputs.values().stream()
+                .flatMap(output -> output.reachable().stream())
+                .filter(hold -> sources.get(hold) != Source.OWED);
     }
 
     List<List<Op>> byOutput() {

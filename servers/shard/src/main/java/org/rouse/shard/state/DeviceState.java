@@ -430,6 +430,11 @@ public final class DeviceState {
                 || pending.containsKey(hold.getOp().getNumber());
     }
 
+    /** A long hold may be in force until its device reports its end, and a brief one for a little longer than is known here. */
+    public boolean mayBeInForce(Holding hold, long steadyUs) {
+        return !ActuatorHolds.isBrief(hold) || keeps(hold, steadyUs - ActuatorHolds.BRIEF_MAY_LAG_US);
+    }
+
     /** Whether the device has shown that it took the hold, from its part or with a snapshot. */
     public boolean hasTaken(Holding hold) {
         return loggedSample > 0 && !pending.containsKey(hold.getOp().getNumber());

@@ -31,7 +31,7 @@ final class SharedFields {
 
     private Line in(Line line) {
         if (line instanceof Line.Seek seek) {
-            return new Line.Seek(seek.verb(), seek.bag(), patterns.computeIfAbsent(seek.fields(), first -> first));
+            return seek.withFields(patterns.computeIfAbsent(seek.fields(), first -> first));
         }
         return line instanceof Line.Put put
                 ? put.withFields(tuples.computeIfAbsent(put.fields(), first -> first))

@@ -20,7 +20,11 @@ public sealed interface Effect {
     }
 
     /** An {@code rd}: the tuple found, and the pattern that has to go on fitting. */
-    record Read(String bag, Entry entry, Pattern pattern) implements Effect {}
+    record Read(String bag, Entry entry, Pattern pattern, boolean underHolds) implements Effect {
+        public Read(String bag, Entry entry, Pattern pattern) {
+            this(bag, entry, pattern, false);
+        }
+    }
 
     /** A {@code get}. */
     record Take(String bag, Entry entry) implements Effect {}
@@ -65,9 +69,9 @@ public sealed interface Effect {
      * A {@code none}. A pattern cannot say that two fields are equal, so that of a line with one new variable twice is not
      * {@code exact}: it fits all that the line denies, and more.
      */
-    record Absent(String bag, Pattern pattern, boolean exact) implements Effect {
+    record Absent(String bag, Pattern pattern, boolean exact, boolean underHolds) implements Effect {
         public Absent(String bag, Pattern pattern) {
-            this(bag, pattern, true);
+            this(bag, pattern, true, false);
         }
 
         /** Whether no tuple could ever fit, as when a bound variable fails its own test. */

@@ -259,7 +259,7 @@ public final class Matcher {
                 conditions.add(value == null ? field.condition() : Condition.equalTo(value));
             }
             pattern = new Pattern(conditions);
-            found = Overlay.find(bags.find(seek.bag(), pattern), seek.bag(), pattern, effects);
+            found = Overlay.find(bags.seek(seek, pattern), seek.bag(), pattern, effects);
             return takeNext(seek);
         }
 
@@ -296,12 +296,12 @@ public final class Matcher {
             }
             // Without a variable to bind, another tuple would leave the later lines just as this one did.
             spent = fresh.isEmpty();
-            return effects.add(new Effect.Read(seek.bag(), entry, pattern));
+            return effects.add(new Effect.Read(seek.bag(), entry, pattern, seek.underHolds()));
         }
 
         private boolean findNothing(Line.Seek seek, Pattern sought) {
             spent = true;
-            return !seek.verb().binds() && effects.add(new Effect.Absent(seek.bag(), sought, exact));
+            return !seek.verb().binds() && effects.add(new Effect.Absent(seek.bag(), sought, exact, seek.underHolds()));
         }
 
         private void unbind() {

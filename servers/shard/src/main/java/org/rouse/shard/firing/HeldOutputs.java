@@ -1,0 +1,126 @@
+package org.rouse.shard.firing;
+
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Op;
+import org.rouse.rules.Line;
+import org.rouse.rules.matching.Bags;
+import org.rouse.rules.matching.Overlay;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.proto.Holding;
+import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.PriorityLayers;
+import org.rouse.tuples.Condition;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Pattern;
+import org.rouse.tuples.Value;
+
+/**
+ * Bags in which a line on one of this building's actuators is not met while a hold keeps the output at a value that would not meet it.
+ * An {@code rd} then finds nothing, and a {@code none} finds the hold.
+ */
+public final class HeldOutputs implements Bags {
+    private final LeaderContext context;
+    private final Bags bags;
+    private final boolean bindsValues;
+
+    /**
+     * For a rule's {@code when}. A variable takes the base value, so a rule that uses one is due beneath a hold at another value. Its
+     * firing then waits and says why.
+     */
+    public HeldOutputs(LeaderContext context, Bags bags) {
+        this(context, bags, false);
+    }
+
+    private HeldOutputs(LeaderContext context, Bags bags, boolean bindsValues) {
+        this.context = context;
+        this.bags = bags;
+        this.bindsValues = bindsValues;
+    }
+
+    /** For lines that no transaction checks again. A variable takes a base value only if no hold has another. */
+    public static HeldOutputs withValues(LeaderContext context, Bags bags) {
+        return new HeldOutputs(context, bags, true);
+    }
+
+    @Override
+    public Iterator<Entry> find(String bag, Pattern pattern) {
+        return bags.find(bag, pattern);
+    }
+
+    @Override
+    public Iterator<Entry> seek(Line.Seek line, Pattern pattern) {
+        List<Op> keepers = keepers(line);
+        if (keepers.isEmpty()) {
+            return find(line.bag(), pattern);
+        }
+        Op obstacle = obstacle(line, keepers);
+        if (obstacle != null) {
+            Entry held = Protos.entry(obstacle.getEntry());
+            if (!line.is(Line.Verb.NONE)) {
+                return Collections.emptyIterator();
+            }
+            if (pattern.fits(held.tuple())) {
+                return List.of(held).iterator();
+            }
+        }
+        boolean mustAgree =
+                bindsValues && line.verb().binds() && line.fields().get(1).variable() != null;
+        return Overlay.only(
+                find(line.bag(), pattern),
+                base -> !mustAgree
+                        || keepers.stream()
+                                .map(PriorityLayers::value)
+                                .allMatch(base.tuple().get(1)::equals));
+    }
+
+    /** The words that follow "is not met" if a hold is the cause, and otherwise none. */
+    public String excuse(Line line) {
+        Op hold = line instanceof Line.Seek seek ? obstacle(seek, keepers(seek)) : null;
+        return hold == null
+                ? ""
+                : ", since the " + Protos.word(hold.getPriority()) + " hold"
+                        + (hold.getOwner().isEmpty() ? "" : " of " + hold.getOwner()) + " keeps it at "
+                        + PriorityLayers.value(hold);
+    }
+
+    /** The holds on the line's output that may still be in force. */
+    static List<Holding> holdsOn(LeaderContext context, Line.Seek line) {
+        if (line.underHolds()
+                || line.fields().size() != 2
+                || !context.plan().devices().containsKey(line.bag())) {
+            return List.of();
+        }
+        DeviceState device = context.state().device(line.bag());
+        if (device.holds().isEmpty()) {
+            return List.of();
+        }
+        Condition point = line.fields().get(0).condition();
+        return device.holds().stream()
+                .filter(hold -> point.accepts(Value.of(ActuatorHolds.point(hold))))
+                .filter(hold -> device.mayBeInForce(hold, context.steadyUs()))
+                .toList();
+    }
+
+    private List<Op> keepers(Line.Seek line) {
+        List<Holding> holds = holdsOn(context, line);
+        if (holds.isEmpty()) {
+            return List.of();
+        }
+        PriorityLayers layers = new PriorityLayers();
+        holds.forEach(hold -> layers.play(hold.getOp()));
+        return layers.reachable();
+    }
+
+    private static @Nullable Op obstacle(Line.Seek line, List<Op> keepers) {
+        return keepers.stream()
+                .filter(hold ->
+                        line.fields().get(1).condition().accepts(PriorityLayers.value(hold)) == line.is(Line.Verb.NONE))
+                .findFirst()
+                .orElse(null);
+    }
+}
