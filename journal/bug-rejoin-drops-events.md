@@ -22,3 +22,5 @@ A part names an event by its sample's number, so the device passes over numbers 
 **Tests.** `RestoredDevicesTest.anEventThatNobodyHasTakenOutlastsAPauseAndIsTakenOnce` and `anEventThatALostCommitTookDoesNotComeBack`.
 
 **Still open.** An independent test lost an event with an hour to live, and a `never` event that occurred during the pause. No rule read them, and no alarm was raised. The cases `rejoin-drops-events:expiring` and `:in-the-pause` are expected to fail. After a forced recovery, such events also vanished with no `missed` where a rule of another building takes them. A `never` event in a pause now raises `overflow`, as `RestoredDevicesTest.aLastingEventThatOccursInAPauseIsNotLostInSilence` shows, but it is still lost.
+
+**Mended in 0.5.0.** Every event that a join or a pause drops [raises `overflow`](bug-wipe-drops-logged-events.md), whatever its expiry. The two cases demanded that such an event could still be taken. They now demand that it is gone and that an alarm names its device, and the plain case that there is no such alarm.

@@ -1,6 +1,6 @@
 """An event that never expires can be taken after a pause, and only once. With --control there is no pause.
 
-With --expiring the event has an hour to live. With --in-the-pause it occurs during the pause.
+With --expiring the event has an hour to live. With --in-the-pause it occurs during the pause. Such an event is dropped, with an alarm.
 """
 
 import time
@@ -23,4 +23,8 @@ with Cluster(site({"h/bell": ("h/gw", points)}, "bag h/notes\n"), coordinators=1
     until("the join", lambda: c.txn('put h/bell ("led", 1)').get("outcome") == "committed")
     within(5, is_waiting)
     outcomes = [c.txn('get h/bell ("press", 7)').get("outcome") for _ in range(2)]
-    verdict(outcomes == ["committed", "aborted"], "one get commits", f"two gets gave {outcomes}. " + c.rouse("alarms", check=False)[1])
+    alarms = c.rouse("alarms", check=False)[1]
+    is_told = any("overflow" in line and "h/bell" in line for line in alarms.splitlines())
+    if not CONTROL and (variant("expiring") or variant("in-the-pause")):
+        verdict(outcomes == ["aborted", "aborted"] and is_told, "an alarm names the device", f"two gets gave {outcomes}. {alarms}")
+    verdict(outcomes == ["committed", "aborted"] and not is_told, "one get commits, with no alarm", f"two gets gave {outcomes}. {alarms}")

@@ -215,7 +215,7 @@ class PausedMatchTest {
         resume(shop);
 
         assertThat(shop.tuples("b1/notes")).containsExactly("(1)");
-        assertThat(shop.alarms("b1")).containsExactly("missed");
+        assertThat(shop.alarms("b1")).containsExactly("overflow", "missed");
     }
 
     @Test

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class PausedTimerTest {
     private static final String SHUT =
-            "rule shut; when for 90s; rd b1/notes (1); rd b2/valve (\"open\", 0); do; put b1/purges (2); end\n";
+            "rule shut; when for 90s; rd b1/notes (1); rd b2/valve (\"open\", 0) under holds; do; put b1/purges (2); end\n";
 
     @Test
     void whenForDoesNotCountAPauseInWhichItsMatchEndedAndBeganAgain(@TempDir Path folder) throws IOException {

@@ -172,6 +172,27 @@ class RestoredDevicesTest {
         assertThat(shop.alarms("b1")).contains("overflow");
     }
 
+    /** wipe-drops-logged-events */
+    @Test
+    void aWipeThatDropsALoggedEventRaisesAnAlarm() {
+        press();
+
+        shop.wipe("b1/co2");
+
+        assertThat(shop.tuples("b1/co2")).noneMatch(tuple -> tuple.contains("press"));
+        assertThat(shop.alarms("b1")).contains("overflow");
+    }
+
+    @Test
+    void aWipeWithNoWaitingEventRaisesNoAlarm() {
+        press();
+        shop.commit("get b1/co2 (\"press\", _)");
+
+        shop.wipe("b1/co2");
+
+        assertThat(shop.alarms("b1")).doesNotContain("overflow");
+    }
+
     @Test
     void aBriefHoldThatARestoreDropsIsAFinding() {
         var backup = shop.backUp();

@@ -124,7 +124,7 @@ final class UnloggedBags implements Bags {
                 onChange.accept(device.getName(), takenUs);
             }
             if (sample.getKind() == Sample.Kind.OVERFLOW) {
-                raiseOverflow(device.getName(), "it reported in a pause that it had lost events");
+                raiseOverflow(device.getName());
             }
         }
         if (isNew || said.heardUpTo != before) {
@@ -145,14 +145,14 @@ final class UnloggedBags implements Bags {
         }
     }
 
-    /** No rule can be held against an event that was never told, and the device will not repeat this news. */
-    private void raiseOverflow(String device, String text) {
+    /** A pause drops every event, and the device will not repeat its own news of those that it had no room for. */
+    private void raiseOverflow(String device) {
         context.log()
                 .record(Fact.newBuilder()
                         .setRaised(Alarm.newBuilder()
                                 .setKind("overflow")
                                 .setSubject(device)
-                                .setText(text)
+                                .setText("events that it sensed in a pause are lost")
                                 .setSinceUs(context.loop().wallUs())));
     }
 
@@ -215,11 +215,8 @@ final class UnloggedBags implements Bags {
                         Tuple.point(point.getName(), Protos.value(sample.getValue())))
                 : null;
         if (point.getRole() == PointSpec.Role.EVENT) {
-            if (entry != null && point.getExpiresMs() == 0) {
-                raiseOverflow(
-                        device.getName(),
-                        "it reported an event of " + point.getName()
-                                + " in a pause, which drops even those that never expire");
+            if (entry != null) {
+                raiseOverflow(device.getName());
             }
             said.event = entry;
             onChange.accept(device.getName(), takenUs);

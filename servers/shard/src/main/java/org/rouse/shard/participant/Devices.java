@@ -3,6 +3,7 @@ package org.rouse.shard.participant;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,7 @@ import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.HoldTerms;
 import org.rouse.tuples.IndexedBag;
+import org.rouse.tuples.Tuple;
 
 /** Takes what devices say into the log: joins, samples in their order, and acknowledgements. */
 public final class Devices implements Cells.Listener {
@@ -296,17 +298,18 @@ public final class Devices implements Cells.Listener {
                 : List.of();
         boolean resumes = context.state().device(name).beforeResume() != null;
         boolean keeps = resumes && LastingEvents.outlastAResume(context.state(), device);
+        // Those whose time is up are no loss.
+        expiry.expire(name, context.steadyUs());
+        List<Tuple> lost = new ArrayList<>();
         for (Entry entry : context.state().shardBags().entries(name)) {
             if (context.plan().role(name, entry.tuple()) == PointSpec.Role.EVENT
                     && !(keeps && lasting.contains(entry))) {
                 expiry.removeEvent(name, entry.id());
+                lost.add(entry.tuple());
             }
         }
-        if (resumes && !keeps && !lasting.isEmpty()) {
-            raise(
-                    "overflow",
-                    name,
-                    "it joined again without its waiting events, since it was not found to have them all or cannot be given them");
+        if (!lost.isEmpty()) {
+            raise("overflow", name, LastingEvents.lossOf(lost));
         }
     }
 

@@ -7,13 +7,23 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Nameplate;
+import org.rouse.tuples.Tuple;
 import org.rouse.wire.DevicePool;
 
 /** The events that never expire, which a device gets back in its snapshot after a pause. It could not tell the age of any other. */
 public final class LastingEvents {
     public static final int FIRST_VERSION = 5;
 
+    private static final int MOST_LISTED = 16;
+
     private LastingEvents() {}
+
+    /** The text of the alarm for the events that a join has dropped. */
+    public static String lossOf(List<Tuple> events) {
+        return "it joined again without its waiting events: "
+                + events.stream().limit(MOST_LISTED).map(Tuple::toString).collect(Collectors.joining(", "))
+                + (events.size() > MOST_LISTED ? " and " + (events.size() - MOST_LISTED) + " more" : "");
+    }
 
     public static List<Entry> of(ShardState state, DeviceSpec device) {
         return state.shardBags.entries(device.getName()).stream()

@@ -146,7 +146,7 @@ final class LineGenerator {
                 switch (draft.dice.between(0, 3)) {
                     case 0 -> "rd " + draft.store("count") + " (\"n\", " + draft.field() + ")";
                     case 1 -> "rd " + draft.store("pile") + " (\"v\", " + draft.field() + ")";
-                    default -> draft.spot(ACTUATOR, SLOT, EVENT).line("rd", draft.field());
+                    default -> read(draft.spot(ACTUATOR, SLOT, EVENT), "rd", draft.field());
                 });
     }
 
@@ -154,7 +154,13 @@ final class LineGenerator {
         draft.add(
                 draft.dice.chance(0.4)
                         ? "none " + draft.store("pile") + " (\"v\", " + draft.test() + ")"
-                        : draft.spot(SENSOR, ACTUATOR, EVENT, SLOT).line("none", draft.test()));
+                        : read(draft.spot(SENSOR, ACTUATOR, EVENT, SLOT), "none", draft.test()));
+    }
+
+    /** A third of the lines on actuators read under holds. The line's own text picks them, so that no die is cast. */
+    private static String read(Spot spot, String verb, String test) {
+        String line = spot.line(verb, test);
+        return spot.role() == ACTUATOR && line.hashCode() % 3 == 0 ? line + " under holds" : line;
     }
 
     private static void comparison(Draft draft) {
