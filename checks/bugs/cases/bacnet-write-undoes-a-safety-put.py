@@ -1,11 +1,11 @@
 """A front end opens the gas while the BACnet server's link to the coordinator stalls for a second. Meanwhile a person's safety put shuts the
-gas. The write is older, so the gas must stay shut. With --control the write is made after the put, and the gas must open."""
+gas. The gas must stay shut, and the write be denied. With --control there is no put, and the gas must open."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from rig.bacnet import AO, served, start_server
-from rig.case import CONTROL, staged, verdict, within
+from rig.case import CONTROL, verdict, within
 from rig.lab import Lab, tables
 from rig.wires import Wire
 
@@ -16,8 +16,6 @@ lab.start()
 lab.devices("h/gas")
 link = Wire(lab.apis[1])
 front_end = start_server(lab, "--server", link.url)
-if CONTROL:
-    shut()
 link.stall(True)
 answer = ThreadPoolExecutor().submit(front_end.write, served(AO, "h/gas open"), 100, 8)
 time.sleep(1)
@@ -25,6 +23,5 @@ if not CONTROL:
     shut()
 link.stall(False)
 committed = answer.result() == "acknowledged"
-staged(committed or within(5, lambda: "kept waiting" in lab.log("server")), lab.log("server"))
 is_open = within(20 if committed else 2, lambda: "100" in str(lab.output("h/gas")))
-verdict(is_open == CONTROL, "the gas opens only for a write that is newer than the safety put", f"{lab.acts('h/gas')} {answer.result()}")
+verdict(is_open == CONTROL and (CONTROL or "denied" in str(answer.result())), "a write is denied while the gas is latched", f"{lab.acts('h/gas')} {answer.result()}")

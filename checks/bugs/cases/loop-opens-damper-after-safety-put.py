@@ -27,7 +27,7 @@ for position in (41, 52, 63, 74, 85):
     lab.txn(f'set h/demand ("value", {position})', why="more air")
     time.sleep(20 - (time.time() - run) % 20 + 0.5)
     if not CONTROL:
-        lab.commit('put h/fan ("speed", 0)', priority="safety")
+        stop = lab.commit('put h/fan ("speed", 0)', priority="safety")["txn"]
     early = str(position) in (lab.output("h/damper") or "")
     moved = within(10, lambda: str(position) in (lab.output("h/damper") or ""))
     apart = moved and not early and not within(5, lambda: "80" in lab.output("h/fan"))
@@ -35,5 +35,6 @@ for position in (41, 52, 63, 74, 85):
     if apart or CONTROL:
         lab.run("history")
         break
+    lab.commit(f'resets {stop}; put h/fan ("speed", 80)')
     until("the fan", lambda: "80" in lab.output("h/fan"))
 verdict(not apart, "the run does not open the damper alone, after the fan was stopped", got)

@@ -1,4 +1,4 @@
-"""A safety put supersedes 64 waiting presses that never expire. The next press must be served. With --control there are 8."""
+"""A safety put comes while 64 presses wait that never expire. After its reset, the next press must be served. With --control there are 8."""
 
 from rig.case import CONTROL, until, verdict, within
 from rig.cluster import Cluster, site
@@ -13,9 +13,11 @@ with Cluster(site(DEVICES, RULES), coordinators=1) as c:
         for _ in range(8):
             c.sense("h/button", "pressed", 1)
         until("the presses", lambda count=count: len(c.bag("h/button")) == count)
-    c.commit('put h/gas ("flow", 0)', priority="safety")
+    shut = c.commit('put h/gas ("flow", 0)', priority="safety")["txn"]
     c.commit("put h/gate (1)")
-    until("them to be superseded", lambda: any(row["reason"] == "superseded" for row in c.history("h")))
+    until("the rule to meet the latch", lambda: any(row.get("latched_by") == [shut] for row in c.history("h")))
+    c.commit(f'resets {shut}; put h/gas ("flow", 5)')
+    until("the presses to be taken", lambda: not c.bag("h/button"))
     c.sense("h/button", "pressed", 99)
     is_served = lambda: any(text.endswith(" 99)") for _, text in c.acts("h/gas"))
     within(30, lambda: is_served() or "overflow" in str(c.buildings()))

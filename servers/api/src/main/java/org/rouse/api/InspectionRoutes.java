@@ -23,6 +23,7 @@ import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Inspect.View;
 import org.rouse.messages.proto.Inspection;
+import org.rouse.messages.proto.LatchRow;
 import org.rouse.messages.proto.PointStateRow;
 import org.rouse.messages.proto.RuleRow;
 import org.rouse.messages.proto.SettingRow;
@@ -73,13 +74,36 @@ final class InspectionRoutes {
         list(call, View.RULES, Inspection::getRulesList, Comparator.comparing(RuleRow::getName), "after");
     }
 
-    /** A page has all the holds of its devices, so that the last one's name can begin the next. */
     void holds(Call call) {
         RequestFields query = call.query(List.of("search", "building", "limit", "after", "owed"));
         int limit = (int) query.number("limit", DEFAULT_ROWS, MOST_ROWS);
-        gather(call, query, request(View.HOLDS, query, limit).setOwed(query.number("owed", 0, 1) == 1), gathered -> {
-            Collection<List<HoldRow>> byDevice = gathered.all.getHoldsList().stream()
-                    .collect(Collectors.groupingBy(HoldRow::getDevice, TreeMap::new, Collectors.toList()))
+        Inspect.Builder request = request(View.HOLDS, query, limit).setOwed(query.number("owed", 0, 1) == 1);
+        listByDevice(call, query, request, limit, Inspection::getHoldsList, HoldRow::getDevice);
+    }
+
+    void latches(Call call) {
+        RequestFields query = call.query(List.of("search", "building", "limit", "after"));
+        int limit = (int) query.number("limit", DEFAULT_ROWS, MOST_ROWS);
+        listByDevice(
+                call,
+                query,
+                request(View.LATCHES, query, limit),
+                limit,
+                Inspection::getLatchesList,
+                LatchRow::getDevice);
+    }
+
+    /** A page has all the rows of its devices, so that the last one's name can begin the next. */
+    private <T extends Message> void listByDevice(
+            Call call,
+            RequestFields query,
+            Inspect.Builder request,
+            int limit,
+            Function<Inspection, List<T>> rows,
+            Function<T, String> device) {
+        gather(call, query, request, gathered -> {
+            Collection<List<T>> byDevice = rows.apply(gathered.all).stream()
+                    .collect(Collectors.groupingBy(device, TreeMap::new, Collectors.toList()))
                     .values();
             replyWithPage(
                     call,

@@ -23,10 +23,8 @@ final class LateRequests {
 
     private final PauseDetector forOrders = new PauseDetector(LONGEST_FOR_AN_ORDER_US);
     private final PauseDetector forTransactions = new PauseDetector(LONGEST_FOR_A_TRANSACTION_US);
-    final UnreadTime unread = new UnreadTime();
 
     void look() {
-        unread.earliestArrivalNs();
         forOrders.look();
         forTransactions.look();
     }

@@ -64,8 +64,7 @@ final class Routes {
     }
 
     Router router(Vertx vertx) {
-        Function<Call, TransactionRoutes> transactions =
-                call -> new TransactionRoutes(gate.clusterFor(call), metrics, late.unread);
+        Function<Call, TransactionRoutes> transactions = call -> new TransactionRoutes(gate.clusterFor(call), metrics);
         Function<Call, BagRoutes> bags = call -> new BagRoutes(gate.clusterFor(call));
         Function<Call, AdminRoutes> admin = call -> new AdminRoutes(gate.clusterFor(call));
         Function<Call, ExplanationRoutes> explanations = call -> new ExplanationRoutes(gate.clusterFor(call));
@@ -122,6 +121,9 @@ final class Routes {
         router.get("/v1/holds")
                 .handler(
                         inScope(VIEWER, (call, token) -> inspections.apply(call).holds(call)));
+        router.get("/v1/latches")
+                .handler(
+                        inScope(VIEWER, (call, token) -> inspections.apply(call).latches(call)));
         router.get("/v1/batteries")
                 .handler(
                         inScope(VIEWER, (call, token) -> inspections.apply(call).batteries(call)));

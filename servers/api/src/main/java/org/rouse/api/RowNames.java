@@ -12,6 +12,7 @@ record RowNames(TreeScope scope, ScopeFilter filter) {
         Inspection.Builder rows = found.toBuilder().clearTimelines();
         found.getTimelinesList().forEach(row -> rows.addTimelines(shown(row)));
         rows.getHoldsBuilderList().forEach(this::mask);
+        rows.getLatchesBuilderList().forEach(row -> row.setRule(scope.shown(row.getRule())));
         rows.getPointsBuilderList().forEach(row -> row.getHoldsBuilderList().forEach(this::mask));
         rows.getDevicesBuilderList().forEach(row -> row.setCell(filter.masked(row.getCell()))
                 .getHoldsBuilderList()

@@ -55,10 +55,8 @@ final class TransactionRoutes {
 
     private final Coordinator coordinator;
     private final Metrics metrics;
-    private final UnreadTime unread;
 
-    TransactionRoutes(Coordinator coordinator, Metrics metrics, UnreadTime unread) {
-        this.unread = unread;
+    TransactionRoutes(Coordinator coordinator, Metrics metrics) {
         this.coordinator = coordinator;
         this.metrics = metrics;
     }
@@ -113,7 +111,6 @@ final class TransactionRoutes {
     }
 
     private void submit(Call call, TokenGrant token, RequestFields fields, String lines, String setting) {
-        long arrivedNs = unread.earliestArrivalNs();
         long receivedNs = System.nanoTime();
         Priority priority = fields.choice("priority", Priority.NORMAL);
         if (priority == Priority.SAFETY && !token.safety()) {
@@ -132,7 +129,7 @@ final class TransactionRoutes {
                 .setDeadlineMs((int) deadlineMs)
                 .setUrgency(Protos.urgency(priority));
         Supplier<List<Line>> parse = () -> RuleText.parseLinesOf(token.owner(), lines);
-        Consumer<List<Line>> then = parsed -> passOn(call, fields, submit, parsed, arrivedNs, receivedNs);
+        Consumer<List<Line>> then = parsed -> passOn(call, fields, submit, parsed, receivedNs);
         if (lines.length() <= PARSED_AT_ONCE_CHARS || priority == Priority.SAFETY) {
             then.accept(parse.get());
         } else {
@@ -145,13 +142,7 @@ final class TransactionRoutes {
         }
     }
 
-    private void passOn(
-            Call call,
-            RequestFields fields,
-            Submit.Builder submit,
-            List<Line> parsed,
-            long arrivedNs,
-            long receivedNs) {
+    private void passOn(Call call, RequestFields fields, Submit.Builder submit, List<Line> parsed, long receivedNs) {
         TokenGrant token = call.token();
         nameOwner(token, parsed, submit);
         if (fields.has("shown")) {
@@ -165,8 +156,6 @@ final class TransactionRoutes {
             requireSafety(token, building, parsed);
         }
         Buildings.all(coordinator);
-        submit.setAgeMs(
-                (int) Math.min(statedAgeMs(call) + (System.nanoTime() - arrivedNs) / 1_000_000, Integer.MAX_VALUE));
         ShardRequest.Builder request = ShardRequest.newBuilder()
                 .setSubmit(submit)
                 .setMostBytes(
@@ -187,16 +176,6 @@ final class TransactionRoutes {
                 tell.accept(reply);
             }
         }));
-    }
-
-    /** How long ago the client first tried this request. */
-    private static long statedAgeMs(Call call) {
-        String age = call.request().getHeader("Rouse-Age-Ms");
-        try {
-            return age == null ? 0 : Integer.toUnsignedLong(Integer.parseUnsignedInt(age));
-        } catch (NumberFormatException notANumber) {
-            throw Rejection.invalid("Rouse-Age-Ms takes the whole milliseconds since the request's first try");
-        }
     }
 
     /** A key's first try may have been less urgent. Its plain answer would pass for a hold at this priority. */

@@ -82,6 +82,12 @@ final class Views {
         if (decision.getUnheardCount() > 0) {
             JsonWriter.strings(json, "unheard", decision.getUnheardList());
         }
+        if (decision.getLatchedByCount() > 0) {
+            JsonWriter.strings(
+                    json,
+                    "latched_by",
+                    decision.getLatchedByList().stream().map(Protos::text).toList());
+        }
         if (decision.getVoteAgeMs() > 0) {
             json.writeNumberField("vote_age_ms", decision.getVoteAgeMs());
         }

@@ -7,7 +7,6 @@ info:
     Only a 200 names a transaction's outcome. After anything else, or a lost connection, send the same request again.
     Every write may carry a reason of up to 1,000 characters, for the audit: as `why` in its JSON body, or percent-encoded in the header `Rouse-Why`.
     A transaction that a person sends should have the header `Rouse-By-Hand`, with any value. It is then in the audit even with no reason.
-    A retry should have `Rouse-Age-Ms`, with the milliseconds since the first try, so that it cannot undo a safety command that came between.
   license: {name: Apache-2.0}
 servers:
   - url: http://127.0.0.1:7400
@@ -197,6 +196,20 @@ paths:
         "200":
           description: What the leaders that answered know.
           content: {application/json: {schema: {$ref: "#/components/schemas/Holds"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/latches:
+    get:
+      operationId: listLatches
+      summary: The safety puts that latch outputs, by device, each device's oldest first. The limit counts devices.
+      parameters:
+        - {$ref: "#/components/parameters/Search"}
+        - {$ref: "#/components/parameters/OnlyBuilding"}
+        - {$ref: "#/components/parameters/Rows"}
+        - {$ref: "#/components/parameters/After"}
+      responses:
+        "200":
+          description: What the leaders that answered know.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Latches"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/rules:
     get:
@@ -853,6 +866,19 @@ components:
         stamp: {type: string, nullable: true, description: "For a request's shown."}
         since_us: {$ref: "#/components/schemas/TimeUs"}
         until_us: {$ref: "#/components/schemas/TimeUs"}
+    Latches:
+      allOf:
+        - {$ref: "#/components/schemas/Listed"}
+        - {type: object, properties: {rows: {type: array, items: {$ref: "#/components/schemas/LatchRow"}}}}
+    LatchRow:
+      type: object
+      properties:
+        device: {type: string}
+        point: {type: string}
+        value: {}
+        txn: {type: string, description: The safety commit. A request that begins with resets and this id may give the output another value.}
+        rule: {type: string, nullable: true, description: Null for a client's put.}
+        owed: {type: boolean, description: The put still waits after then.}
     Rules:
       allOf:
         - {$ref: "#/components/schemas/Listed"}
@@ -1168,6 +1194,7 @@ components:
         vote_age_ms: {type: integer, description: "Only of a commit on sensors' votes: the age of the oldest when it was proposed. If the log let it pass 2,000, a key's answer has the age at the commit."}
         may_be_repeat: {type: boolean, description: "Only if true. The rule committed, and its match cannot be told from the one before."}
         may_have_missed: {type: boolean, description: "Only if true. With the reason `missed`: nobody can tell whether there was a match."}
+        latched_by: {type: array, items: {type: string}, description: "Only if latches stopped it: safety commits that it did not name, at most 32. To reset them, send the lines again under a new key, after a first line of resets and these ids, parted by commas."}
         unheard: {type: array, items: {type: string}, description: "With either: the devices, or bags of other buildings, that were not heard."}
         begun: {type: string, format: date-time, nullable: true}
         decided: {type: string, format: date-time, nullable: true}

@@ -84,17 +84,12 @@ class ClientFailoverTest extends ApiFixture {
 
     @Test
     void whenANodeDiesHoldingARequestTheNextIsAskedTheSame() throws Exception {
-        long startedNs = System.nanoTime();
         var answer = client.submitAsync(TRANSACTION);
         Asked lost = cluster.asked.take();
-        Thread.sleep(50);
         server.close();
         Asked again = second.asked.take();
         again.decide(Outcome.COMMITTED);
-        var older = lost.request().toBuilder();
-        older.getSubmitBuilder().setAgeMs(again.request().getSubmit().getAgeMs());
-        assertThat(again.request()).isEqualTo(older.build());
-        assertThat((long) older.getSubmit().getAgeMs()).isBetween(50L, (System.nanoTime() - startedNs) / 1_000_000);
+        assertThat(again.request()).isEqualTo(lost.request());
         assertThat(answer.get().committed()).isTrue();
     }
 

@@ -110,7 +110,7 @@ class TransactionRoutesTest extends ApiFixture {
 
         Asked asked = cluster.asked.take();
         assertThat(asked.building()).isEqualTo("b2");
-        assertThat(asked.request().getSubmit().toBuilder().clearAgeMs().build())
+        assertThat(asked.request().getSubmit())
                 .isEqualTo(Submit.newBuilder()
                         .setKey("k/1 ü")
                         .setLines(lines)

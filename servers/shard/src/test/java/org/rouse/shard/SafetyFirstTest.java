@@ -54,7 +54,7 @@ class SafetyFirstTest {
         campus.usAClockRead = 0;
         campus.pass(2_000);
 
-        assertThat(TestCampus.decision(passed).getDetail()).contains("meanwhile a safety request commanded");
+        assertThat(TestCampus.decision(passed).getDetail()).contains("is latched at (\"v\", 2) by a safety request");
     }
 
     @Test
@@ -136,7 +136,7 @@ class SafetyFirstTest {
         guarded.pass(2_000);
 
         assertThat(guarded.outcomes("r")).containsExactly(COMMITTED);
-        assertThat(TestCampus.decision(older).getDetail()).contains("meanwhile the safety rule r commanded");
+        assertThat(TestCampus.decision(older).getDetail()).contains("is latched at (\"v\", 2) by the safety rule r");
     }
 
     @Test

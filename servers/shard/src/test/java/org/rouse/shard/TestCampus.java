@@ -185,7 +185,8 @@ final class TestCampus implements ShardHost {
     }
 
     List<ShardReply> submit(String key, String lines, Urgency urgency) {
-        String building = lines.split(" ", -1)[1].substring(0, 1);
+        String building =
+                lines.replaceFirst("^(resets [^;]*; )+", "").split(" ", -1)[1].substring(0, 1);
         return ask(
                 building,
                 ShardRequest.newBuilder()

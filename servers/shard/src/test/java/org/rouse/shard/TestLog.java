@@ -11,6 +11,8 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
 import org.rouse.replication.Replica;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.LogEntry;
 
 /** A building's shard on a log that commits after a millisecond, and whose leader a test can replace. */
 final class TestLog {
@@ -58,6 +60,13 @@ final class TestLog {
     /** The new leader has followed the log, so that it knows of no outage. */
     void electAFollower() {
         elect(true, OptionalLong.empty());
+    }
+
+    /** A leader of an earlier release has logged this, and a follower then takes over. */
+    void inherit(Fact.Builder fact) {
+        LogEntry last = CommittedState.parse(LogEntry.parser(), committed.get(committed.size() - 1));
+        committed.add(last.toBuilder().clearFacts().addFacts(fact).build().toByteArray());
+        electAFollower();
     }
 
     private void elect(boolean hasFollowed, OptionalLong snapshotUs) {

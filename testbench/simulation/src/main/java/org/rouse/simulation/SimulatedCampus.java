@@ -70,6 +70,7 @@ public final class SimulatedCampus implements Cluster {
     private final Recorder recorder;
     private final SimulatedNetwork network;
     private final SimulatedClient client;
+    private @Nullable Operator operator;
     private final Map<String, CoordinatorMachine> coordinators = new LinkedHashMap<>();
     private final Map<String, GatewayMachine> gateways = new LinkedHashMap<>();
     private final Map<String, SimulatedCell> cells = new LinkedHashMap<>();
@@ -390,6 +391,18 @@ public final class SimulatedCampus implements Cluster {
     @Override
     public CompletableFuture<Reply> submit(Request request, int tries) {
         return client.submit(request, tries);
+    }
+
+    /** From now on the operator hears every client's outcome. */
+    public void attend(Operator newOperator) {
+        operator = newOperator;
+    }
+
+    @Override
+    public void answered(Request request, Reply reply, Consumer<Request> send) {
+        if (operator != null) {
+            operator.answered(request, reply, send);
+        }
     }
 
     @Override

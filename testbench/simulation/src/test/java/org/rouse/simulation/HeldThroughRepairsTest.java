@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
@@ -160,7 +161,7 @@ class HeldThroughRepairsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"", "; get b1/notes (_)"})
-    void aSupersededRuleStillNeedsANewMatchAfterARestore(String takes) throws IOException {
+    void aLatchStandsAfterARestore(String takes) throws IOException {
         Workshop shop = new Workshop(folder);
         shop.apply(shop.edited(
                 "put b1/purges (1)",
@@ -169,13 +170,18 @@ class HeldThroughRepairsTest {
                 "> 1000)" + takes));
         shop.commit(HOLD + "; put b1/notes (1)");
         shop.sample("b1/co2", "ppm", 1500);
-        submit(shop, "smoke", SAFETY, "put b1/fan (\"speed\", 9)");
+        String smoke = Protos.text(
+                submit(shop, "smoke", SAFETY, "put b1/fan (\"speed\", 9)").getTxn());
         shop.pass(5);
         restoreInANewCluster(shop);
         assertThat(shop.moves()).doesNotContain("b1/fan 80");
 
         shop.sample("b1/co2", "ppm", 400);
         shop.sample("b1/co2", "ppm", 1500);
+        assertThat(shop.moves()).doesNotContain("b1/fan 80");
+
+        submit(shop, "reset", Urgency.NORMAL, "resets " + smoke + "; put b1/fan (\"speed\", 10)");
+        shop.pass(7);
         assertThat(shop.moves()).contains("b1/fan 80");
     }
 }

@@ -179,32 +179,6 @@ class SuccessionTest {
     }
 
     @Test
-    void anOrderThatIsNewerThanASafetyPutIsStillServedAfterItsRoomIsRenamed() {
-        String rules = """
-                bag b1/a/orders
-                rule serve; when; get b1/a/orders (?speed); do; rd b1/notes (1); put b1/a/fan ("speed", ?speed); end
-                rule stop; priority safety; when; rd b1/notes (2); do; put b1/a/fan ("speed", 0); end
-                """;
-        EditedCampus site = new EditedCampus(LAB, rules);
-        for (String lines : List.of(
-                "put b1/a/orders (30)",
-                "put b1/notes (2)",
-                "put b1/notes (1)",
-                "get b1/notes (1)",
-                "put b1/a/orders (70)")) {
-            site.commit(lines);
-            site.pass(10);
-        }
-
-        site.apply(LAB.replace("b1/a", "b1/b"), rules.replace("b1/a", "b1/b"), A_TO_B);
-        site.commit("put b1/notes (1)");
-        site.pass(30);
-
-        assertThat(site.tuples("b1/b/orders")).containsExactly("(30)");
-        assertThat(site.tuples("b1/b/fan")).containsExactly("(\"speed\", 70)");
-    }
-
-    @Test
     void aLoopKeepsItsIntegralThroughARenameOfItsRoom() {
         String loop = "rule air for z in b1/*; every 10s; do; rd {z}/co2 (\"ppm\", ?p);"
                 + " let ?x = pi(?p - 399, gain 1, integral 10s, min 0, max 100); put {z}/fan (\"speed\", ?x); end";

@@ -99,6 +99,7 @@ class WideCommitFailoverTest {
                 end
 
                 rule open
+                  resets close
                   deadline 20s
                 when
                   rd b1/alarm ("smoke", 2)

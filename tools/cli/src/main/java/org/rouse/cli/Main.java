@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.rouse.cli.bags.GetCommand;
 import org.rouse.cli.bags.HoldsCommand;
+import org.rouse.cli.bags.LatchesCommand;
 import org.rouse.cli.bags.OutcomeCommand;
 import org.rouse.cli.bags.PutCommand;
 import org.rouse.cli.bags.RdCommand;
@@ -137,6 +138,7 @@ public final class Main {
         commands.put("audit", AuditCommand.class);
         commands.put("trend", TrendCommand.class);
         commands.put("holds", HoldsCommand.class);
+        commands.put("latches", LatchesCommand.class);
         commands.put("batteries", BatteriesCommand.class);
         commands.put("links", LinksCommand.class);
         commands.put("zones", ZonesCommand.class);

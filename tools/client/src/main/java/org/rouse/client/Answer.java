@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param outcome {@code committed}, {@code aborted} or {@code refused}; from a look-up, {@code unknown} while it runs
  * @param follows of a follow-up, which has neither key nor rule: the commit whose lines after {@code then} it carries out
  * @param bag the one that is to blame
+ * @param latchedBy of an abort: the {@code safety} commits whose latches stopped it; see {@link Transaction#resetting}
  * @param mayBeRepeat of a rule's commit: its match cannot be told from the one that committed before
  * @param mayHaveMissed of a {@code missed} attempt: nobody can tell whether there was a match
  * @param unheard with either: the devices, or bags of other buildings, whose silence left the doubt
@@ -29,6 +30,7 @@ public record Answer(
         @Nullable String reason,
         @Nullable String bag,
         @Nullable String detail,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> latchedBy,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mayBeRepeat,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mayHaveMissed,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unheard,

@@ -87,11 +87,6 @@ public final class RouseClient {
 
     /** Waits for the outcome. A commit's parts may still be pending. */
     public Answer submit(Transaction transaction) {
-        return submit(transaction, Duration.ZERO);
-    }
-
-    /** For a request that was first made this long ago, so that it cannot undo a {@code safety} command of that time. */
-    public Answer submit(Transaction transaction, Duration age) {
         long deadlineMs = transaction.deadline().toMillis();
         long startedNs = System.nanoTime();
         return failover.run(transaction.deadline(), server -> {
@@ -100,8 +95,6 @@ public final class RouseClient {
             long leftMs = Math.max(Math.min(deadlineMs, LEAST_DEADLINE_MS), deadlineMs - spentMs);
             Submission body = new Submission(transaction.key(), transaction.lines(), leftMs, transaction.priority());
             HttpURLConnection attempt = server.open("POST", "/v1/transactions", TRY);
-            long ageMs = age.plusNanos(System.nanoTime() - startedNs).toMillis();
-            attempt.setRequestProperty("Rouse-Age-Ms", Long.toString(Math.min(ageMs, Integer.MAX_VALUE)));
             return exchange(attempt, Json.write(body), Answer.class);
         });
     }
@@ -346,6 +339,12 @@ public final class RouseClient {
     /** The holds of at most so many devices, in order of their names, after this one. */
     public Rows<Hold> holds(String search, String after, int devices) {
         return page("/v1/holds?limit=" + devices + "&after=" + encode(after) + "&search=" + encode(search), Hold.class);
+    }
+
+    /** The latches of at most so many devices, in order of their names, after this one. */
+    public Rows<Latch> latches(String search, String after, int devices) {
+        return page(
+                "/v1/latches?limit=" + devices + "&after=" + encode(after) + "&search=" + encode(search), Latch.class);
     }
 
     /** As {@link #holds}, with those that commits have yet to make after {@code then}. */

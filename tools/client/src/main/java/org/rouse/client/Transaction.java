@@ -1,6 +1,7 @@
 package org.rouse.client;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -13,6 +14,18 @@ public record Transaction(String key, String lines, Duration deadline, String pr
 
     public Transaction(String key, String lines) {
         this(key, lines, DEFAULT_DEADLINE, "normal");
+    }
+
+    /** The same lines under a new key, as a reset of these commits' latches. Send it only once a person has decided that this is safe. */
+    public Transaction resetting(List<String> commits) {
+        if (commits.isEmpty()) {
+            throw new IllegalArgumentException("a reset names at least one commit");
+        }
+        return new Transaction(
+                UUID.randomUUID().toString(),
+                "resets " + String.join(", ", commits) + "\n" + lines,
+                deadline,
+                priority);
     }
 
     /** With a key of its own. */

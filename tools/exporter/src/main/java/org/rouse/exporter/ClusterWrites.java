@@ -36,16 +36,15 @@ record ClusterWrites(
     private static final int CONFLICT = 409;
 
     @Override
-    public void submit(Transaction transaction, String why, long cameUs, long untilUs, Consumer<Fate> then) {
+    public void submit(Transaction transaction, String why, long untilUs, Consumer<Fate> then) {
         boolean isARepeat = untilUs == Long.MAX_VALUE;
         long leftUs = untilUs - loop.nowUs();
         long version = shownVersion.getAsLong();
         long queuedNs = System.nanoTime();
-        long cameNs = queuedNs - (loop.nowUs() - cameUs) * 1_000;
         workers.execute(() -> {
             boolean starts =
                     isARepeat || (mayStart(transaction, version) && (System.nanoTime() - queuedNs) / 1_000 <= leftUs);
-            Fate fate = starts ? run(transaction, why, cameNs, isARepeat) : Fate.NOT_COMMITTED;
+            Fate fate = starts ? run(transaction, why, isARepeat) : Fate.NOT_COMMITTED;
             loop.execute(() -> then.accept(fate));
         });
     }
@@ -70,11 +69,13 @@ record ClusterWrites(
         return false;
     }
 
-    private Fate run(Transaction transaction, String why, long cameNs, boolean isARepeat) {
+    private Fate run(Transaction transaction, String why, boolean isARepeat) {
         Fate fate = Fate.UNKNOWN;
         try {
-            Answer answer = cluster.because(why).submit(transaction, Duration.ofNanos(System.nanoTime() - cameNs));
-            fate = answer.committed() ? Fate.COMMITTED : Fate.NOT_COMMITTED;
+            Answer answer = cluster.because(why).submit(transaction);
+            fate = answer.committed()
+                    ? Fate.COMMITTED
+                    : answer.latchedBy().isEmpty() ? Fate.NOT_COMMITTED : Fate.LATCHED;
             log.accept(transaction.lines() + ": " + answer.outcome()
                     + (answer.committed() ? "" : ", " + answer.reason() + ": " + answer.detail()));
             var unused = refresh.test(FrontEndWrites.deviceOf(transaction));

@@ -53,8 +53,8 @@ final class FrontEndWrites {
 
     /** The way to the cluster. It answers on the loop. */
     interface Submitter {
-        /** Runs a transaction on a device, for a write that came at {@code cameUs}. It starts none after {@code untilUs}. */
-        void submit(Transaction transaction, String why, long cameUs, long untilUs, Consumer<Fate> then);
+        /** Runs a transaction on a device. It starts none after {@code untilUs}. */
+        void submit(Transaction transaction, String why, long untilUs, Consumer<Fate> then);
 
         /** Makes sure that a transaction of unknown outcome has ended or never starts, however long that takes. */
         void settle(Transaction transaction, Runnable then);
@@ -65,6 +65,8 @@ final class FrontEndWrites {
         WAITING,
         COMMITTED,
         NOT_COMMITTED,
+        /** Not committed, since a {@code safety} put has latched the output. A front end cannot name that. */
+        LATCHED,
         UNKNOWN
     }
 
@@ -79,7 +81,6 @@ final class FrontEndWrites {
         final WriteProperty write;
         final Consumer<Optional<BacnetError>> answer;
         final ServedPoint point;
-        final long cameUs;
 
         @Nullable
         Transaction transaction;
@@ -94,22 +95,18 @@ final class FrontEndWrites {
 
         Loop.Timer forgetting = () -> {};
 
-        Order(
-                Invocation invocation,
-                WriteProperty write,
-                Consumer<Optional<BacnetError>> answer,
-                ServedPoint point,
-                long cameUs) {
+        Order(Invocation invocation, WriteProperty write, Consumer<Optional<BacnetError>> answer, ServedPoint point) {
             this.invocation = invocation;
             this.write = write;
             this.answer = answer;
             this.point = point;
-            this.cameUs = cameUs;
         }
 
         /** While the outcome is unknown nothing is said, since an error would mean that nothing changed. */
         void answerIfKnown() {
-            if (fate == Fate.COMMITTED || fate == Fate.NOT_COMMITTED) {
+            if (fate == Fate.LATCHED) {
+                answer.accept(Optional.of(BacnetError.WRITE_ACCESS_DENIED));
+            } else if (fate == Fate.COMMITTED || fate == Fate.NOT_COMMITTED) {
                 answer.accept(fate == Fate.COMMITTED ? Optional.empty() : Optional.of(refusal));
             }
         }
@@ -162,7 +159,7 @@ final class FrontEndWrites {
                     return;
                 }
             }
-            order = new Order(invocation, write, answer, point, loop.nowUs());
+            order = new Order(invocation, write, answer, point);
             order.transaction = beforeRestart;
             remembered.put(invocation, order);
             forgetLater(order);
@@ -275,18 +272,17 @@ final class FrontEndWrites {
         }
         order.transaction = transaction;
         recent.save(isRemembered(order) ? order.invocation.fileName() : null, order.write, transaction);
-        submitter.submit(
-                transaction, "a BACnet write from " + order.invocation.client, order.cameUs, order.untilUs, fate -> {
-                    if (fate == Fate.UNKNOWN) {
-                        settle(transaction);
-                    } else {
-                        recent.settled(transaction);
-                    }
-                    if (fate == Fate.COMMITTED) {
-                        slots.committed(order.point, order.write);
-                    }
-                    endFirst(queue, device, fate);
-                });
+        submitter.submit(transaction, "a BACnet write from " + order.invocation.client, order.untilUs, fate -> {
+            if (fate == Fate.UNKNOWN) {
+                settle(transaction);
+            } else {
+                recent.settled(transaction);
+            }
+            if (fate == Fate.COMMITTED) {
+                slots.committed(order.point, order.write);
+            }
+            endFirst(queue, device, fate);
+        });
     }
 
     private void settle(Transaction transaction) {

@@ -90,7 +90,7 @@ class BacnetExporterTest {
     void aWriteIsNotSentOnceAnotherSiteIsInForce() {
         List<Fate> fates = new ArrayList<>();
         new ClusterWrites(cluster, clock, Runnable::run, logged::add, () -> 1, version -> false, device -> true)
-                .submit(WRITE, "why", 0, 5_000_000, fates::add);
+                .submit(WRITE, "why", 5_000_000, fates::add);
         clock.advance(1);
 
         assertThat(fates).containsExactly(Fate.NOT_COMMITTED);
@@ -110,7 +110,7 @@ class BacnetExporterTest {
                         () -> shown[0],
                         version -> version == 2,
                         device -> true)
-                .submit(WRITE, "why", 0, 5_000_000, fates::add);
+                .submit(WRITE, "why", 5_000_000, fates::add);
         shown[0] = 2;
         clock.advance(1);
 

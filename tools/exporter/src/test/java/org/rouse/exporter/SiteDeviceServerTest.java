@@ -73,8 +73,7 @@ class SiteDeviceServerTest {
                 Set.of("10.0.0.5", "10.0.0.6"),
                 new FrontEndWrites.Submitter() {
                     @Override
-                    public void submit(
-                            Transaction transaction, String why, long cameUs, long untilUs, Consumer<Fate> then) {
+                    public void submit(Transaction transaction, String why, long untilUs, Consumer<Fate> then) {
                         submitted.add(transaction);
                         running.add(then);
                     }
@@ -102,6 +101,15 @@ class SiteDeviceServerTest {
                         new ServedObject.AlarmCount("h")),
                 1);
         tell("ok", 20);
+    }
+
+    @Test
+    void aWriteToALatchedOutputIsDenied() {
+        write(DESK, 1, Tag.ofReal(55.5f), 8);
+
+        running.remove().accept(Fate.LATCHED);
+
+        assertThat(sent).containsExactly(new Apdu.Failed(1, WriteProperty.SERVICE, BacnetError.WRITE_ACCESS_DENIED));
     }
 
     @Test

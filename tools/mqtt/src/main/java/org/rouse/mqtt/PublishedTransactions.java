@@ -38,7 +38,6 @@ final class PublishedTransactions {
     private final Broker broker;
     private final Consumer<String> log;
     private final PauseDetector pauseDetector;
-    private final FirstTries firstTries = new FirstTries();
     private final AtomicLong dropped = new AtomicLong();
     private final ThreadPoolExecutor workers = new ThreadPoolExecutor(
             AT_ONCE, AT_ONCE, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MOST_WAITING), Bridge::daemon);
@@ -98,7 +97,6 @@ final class PublishedTransactions {
             return;
         }
         long sentAfterUs = provenUs.get();
-        long firstUs = firstTries.note(key, sentAfterUs);
         try {
             workers.execute(
                     () -> broker.answer(
@@ -106,7 +104,7 @@ final class PublishedTransactions {
                             "answers/" + key,
                             Payloads.write(
                                     broker.mayAnswer(message)
-                                            ? answer(key, payload, sinceUs, sentAfterUs, firstUs)
+                                            ? answer(key, payload, sinceUs, sentAfterUs)
                                             : new Problem(
                                                     "invalid",
                                                     "the response topic is one of the bridge's or the broker's own; use one under responses/, or outside the prefix"))));
@@ -129,15 +127,12 @@ final class PublishedTransactions {
         }
     }
 
-    private Object answer(String key, byte[] payload, long sinceUs, long sentAfterUs, long firstUs) {
+    private Object answer(String key, byte[] payload, long sinceUs, long sentAfterUs) {
         if (pauseDetector.spoils(sinceUs) || pauseDetector.look() - sentAfterUs > LONGEST_WAIT.toNanos() / 1_000) {
             return new Problem("unavailable", "it waited too long at the bridge; publish it again");
         }
         try {
-            Answer outcome = send(
-                    key, UTF_8.newDecoder().decode(ByteBuffer.wrap(payload)).toString(), firstUs);
-            firstTries.forget(key);
-            return outcome;
+            return send(key, UTF_8.newDecoder().decode(ByteBuffer.wrap(payload)).toString());
         } catch (CharacterCodingException | JsonProcessingException unreadable) {
             return new Problem(
                     "invalid", "the payload is bare lines in UTF-8, or JSON with lines, deadline_ms and priority");
@@ -150,19 +145,17 @@ final class PublishedTransactions {
         }
     }
 
-    private Answer send(String key, String text, long firstUs) throws JsonProcessingException {
+    private Answer send(String key, String text) throws JsonProcessingException {
         Order order = text.stripLeading().startsWith("{")
                 ? Payloads.read(text, Order.class)
                 : new Order(text, null, null, null);
         Transaction usual = new Transaction(key, Objects.requireNonNullElse(order.lines, ""));
         return (order.why == null ? cluster : cluster.because(order.why))
-                .submit(
-                        new Transaction(
-                                key,
-                                usual.lines(),
-                                order.deadlineMs == null ? usual.deadline() : Duration.ofMillis(order.deadlineMs),
-                                Objects.requireNonNullElse(order.priority, usual.priority())),
-                        Duration.ofNanos((pauseDetector.look() - firstUs) * 1_000));
+                .submit(new Transaction(
+                        key,
+                        usual.lines(),
+                        order.deadlineMs == null ? usual.deadline() : Duration.ofMillis(order.deadlineMs),
+                        Objects.requireNonNullElse(order.priority, usual.priority())));
     }
 
     private static String error(int status) {

@@ -5,7 +5,7 @@ import java.util.Map;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 
-/** Finds the actuators that rules of different priorities {@code put}. There the last commit wins, however urgent the other. */
+/** Finds the actuators that rules of different priorities {@code put}. There the last commit wins, however urgent the other, unless that has latched. */
 final class ContestedPoints {
     private final Inventory inventory;
     private final SiteFindings warnings;
@@ -32,7 +32,9 @@ final class ContestedPoints {
         SiteDevice device = inventory.device(put.bag());
         String name = RuleCheck.pointNamedBy(put);
         Point point = device == null || name == null ? null : device.point(name);
-        if (point == null || point.role() != Point.Role.ACTUATOR) {
+        if (point == null
+                || point.role() != Point.Role.ACTUATOR
+                || (priority == Priority.SAFETY && !point.momentary())) {
             return;
         }
         Writer writer = new Writer(rule, priority);

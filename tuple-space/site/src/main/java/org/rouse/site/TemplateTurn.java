@@ -127,6 +127,11 @@ final class TemplateTurn {
         return new RuleFile.RuleTemplate(
                 template.line(),
                 rule.named(nameOf(rule.name()))
+                        .resetting(rule.resets().stream()
+                                .map(this::fill)
+                                .distinct()
+                                .sorted()
+                                .toList())
                         .withLines(
                                 lines.subList(0, firstOfDo),
                                 lines.subList(firstOfDo, firstOfElse),

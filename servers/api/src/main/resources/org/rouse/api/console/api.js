@@ -49,11 +49,11 @@ export function get(path, query = {}, server = inUse) {
 }
 
 /**
- * Tries that bear one `orderKey` are obeyed once. `ageMs` is the time since a transaction's first try.
- * A coordinator of release 0.4.0 takes no request that has those, or the field `shown`.
+ * Tries that bear one `orderKey` are obeyed once.
+ * A coordinator of release 0.4.0 takes no request that has one, or the field `shown`.
  */
-export function post(path, body, orderKey, ageMs) {
-  const guards = !isOld && {...orderKey && {'rouse-order': orderKey}, ...ageMs > 0 && {'rouse-age-ms': ageMs}};
+export function post(path, body, orderKey) {
+  const guards = !isOld && orderKey && {'rouse-order': orderKey};
   return send(`${inUse}/v1/${path}`, {method: 'POST', body: withLongNumbers(isOld ? {...body, shown: undefined} : body)},
     {'rouse-by-hand': 'true', ...guards});
 }

@@ -95,9 +95,7 @@ const editing = (entry, reopen) => reopen && {label: 'Edit', take: () => { close
 export function transact(title, path, body, reopen) {
   const [entry, key, lastMs] = [begin(title), newKey(), Date.now() + KEY_LASTS_MS];
   const edit = editing(entry, reopen);
-  let firstMs;
-  const ageMs = (nowMs = performance.now()) => Math.floor(nowMs - (firstMs ??= nowMs));
-  const attempt = () => Date.now() < lastMs ? post(path, {...body, key}, undefined, ageMs()) : get('transactions', {key}).catch(failure => {
+  const attempt = () => Date.now() < lastMs ? post(path, {...body, key}) : get('transactions', {key}).catch(failure => {
     throw failure.status === 404 ? new Error(`it is too old to send again. Search the audit for ${key}.`) : failure;
   });
   const again = async () => {

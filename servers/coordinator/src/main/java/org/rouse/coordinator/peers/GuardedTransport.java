@@ -42,7 +42,6 @@ public final class GuardedTransport implements Transport {
     private final Predicate<String> isCoordinator;
     private final AtomicLong drops = new AtomicLong();
     private final Map<String, TokenBucket> batteryAdmission = new ConcurrentHashMap<>();
-    private final TransitTimes transitTimes = new TransitTimes();
     private volatile boolean allStarved;
     private volatile ClusterSeal seal = new ClusterSeal(0);
     private volatile Predicate<String> isWelcomeStranger = node -> false;
@@ -110,10 +109,6 @@ public final class GuardedTransport implements Transport {
     /** A node that stands apart says nothing but its heartbeats, to coordinators or to gateways. */
     void setApart(boolean standsApart) {
         apart = standsApart;
-    }
-
-    TransitTimes transitTimes() {
-        return transitTimes;
     }
 
     void heardVersion(String node, int newestVersion) {

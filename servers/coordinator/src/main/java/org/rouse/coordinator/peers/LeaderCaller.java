@@ -121,12 +121,7 @@ public final class LeaderCaller {
             call.awaitsStamp = true;
             send(to, Call.newBuilder().setId(call.id).build());
         } else if (to != null) {
-            Call.Builder sent =
-                    Call.newBuilder().setId(call.id).setQuestion(olderBy(aged(call), loop.nowUs() - call.receivedUs));
-            if (call.question.getShard().hasSubmit() && !to.equals(self)) {
-                sent.setPostmark(transport.transitTimes().postmark(loop.nowUs(), loop.wallUs()));
-            }
-            send(to, sent.build());
+            send(to, Call.newBuilder().setId(call.id).setQuestion(aged(call)).build());
         }
     }
 
@@ -167,17 +162,6 @@ public final class LeaderCaller {
         Question.Builder aged = call.question.toBuilder();
         aged.getShardBuilder().getSubmitBuilder().setDeadlineMs((int) leftMs);
         return aged.build();
-    }
-
-    /** A transaction counts from when it was first requested, wherever it has waited since. */
-    static Question olderBy(Question question, long waitedUs) {
-        if (waitedUs < 1000 || !question.getShard().hasSubmit()) {
-            return question;
-        }
-        Question.Builder older = question.toBuilder();
-        long ageMs = question.getShard().getSubmit().getAgeMs() + waitedUs / 1000;
-        older.getShardBuilder().getSubmitBuilder().setAgeMs((int) Math.min(ageMs, Integer.MAX_VALUE));
-        return older.build();
     }
 
     private void returned(String from, Return reply) {

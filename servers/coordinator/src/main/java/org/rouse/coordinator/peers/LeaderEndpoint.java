@@ -19,13 +19,11 @@ public final class LeaderEndpoint {
     private final Loop loop;
 
     private final Set<Origin> open = new HashSet<>();
-    private final TransitTimes transitTimes;
     private @Nullable Service service;
 
     public LeaderEndpoint(String group, Loop loop, GuardedTransport transport) {
         this.group = group;
         this.loop = loop;
-        transitTimes = transport.transitTimes();
         PeerMailbox<Return> returns = new PeerMailbox<>(transport, RETURNS + group, Return.parser());
         new PeerMailbox<>(transport, CALLS + group, Call.parser())
                 .listen(loop, (from, call) -> called(from, call, reply -> returns.send(from, reply)));
@@ -58,9 +56,7 @@ public final class LeaderEndpoint {
             if (open.size() > MOST_CALLS) {
                 finish(origin, LeaderCaller.unavailable("the leader of " + group + " is too busy; ask again"), back);
             } else {
-                long heldUpUs = transitTimes.heldUpUs(from, call.getPostmark(), loop.nowUs());
-                service.answer(
-                        LeaderCaller.olderBy(call.getQuestion(), heldUpUs), result -> finish(origin, result, back));
+                service.answer(call.getQuestion(), result -> finish(origin, result, back));
             }
         }
     }

@@ -337,7 +337,6 @@ public final class NodeHeartbeats {
         own.setWallS(loop.wallUs() / 1_000_000);
         transport.setAllStarved(fitness.areAllStarved(loop.nowUs()));
         Gossip beat = Gossip.newBuilder()
-                .setPostmark(transport.transitTimes().postmark(loop.nowUs(), loop.wallUs()))
                 .setHeartbeat(own.setDirectoryVersion(directory.getVersion())
                         .setBuildings(buildingsHash)
                         .setStopping(node.isStopping())
@@ -493,7 +492,6 @@ public final class NodeHeartbeats {
 
     private void received(String from, Gossip gossip) {
         if (gossip.hasHeartbeat()) {
-            transport.transitTimes().heldUpUs(from, gossip.getPostmark(), loop.nowUs());
             heardBeat(from, gossip.getHeartbeat());
             answer(from, gossip);
         } else if (gossip.hasNews() && from.equals(node.catalogLeader())) {

@@ -284,6 +284,9 @@ public final class PlanCompiler {
             if (clusterVersion >= 5) {
                 farByHome.computeIfAbsent(home, any -> new LinkedHashSet<>()).addAll(farReadings.of(rule, home));
             }
+            if (!rule.resets().isEmpty()) {
+                plan(home).setHasResets(true);
+            }
             if (site.needsVersion4(rule)) {
                 plan(home).setHasSequences(true);
             }

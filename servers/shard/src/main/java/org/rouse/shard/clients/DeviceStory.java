@@ -9,6 +9,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.HoldRow;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.inspect.HoldRows;
+import org.rouse.shard.inspect.LatchRows;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
@@ -33,6 +34,11 @@ final class DeviceStory {
         HoldRows.of(context, device.getName())
                 .forEach(hold -> facts.add(held(hold, context.loop().wallUs())
                         + (hold.getInForce() ? ", whatever its bag shows." : ", below another hold.")));
+        LatchRows.of(context, device.getName())
+                .forEach(latch -> facts.add(Tuple.point(latch.getPoint(), Protos.value(latch.getValue()))
+                        + (latch.getOwed() ? " is going to be latched by " : " is latched by ")
+                        + (latch.getRule().isEmpty() ? "a safety request" : "the safety rule " + latch.getRule())
+                        + ". To reset it, begin a request with: resets " + latch.getTxn()));
         state.pending()
                 .values()
                 .forEach(part -> facts.add("Its part of " + Protos.text(part.getTxn()) + " has been pending for "

@@ -135,6 +135,7 @@ public final class LeaderHealth {
                             sinceUs)));
         }
 
+        status.addAllAlarms(home.latchWaits().alarms());
         firings.throttled()
                 .forEach((rule, sinceUs) -> status.addAlarms(
                         deviceAlarms.alarm("throttled", rule, "the rule keeps setting itself off", sinceUs)));

@@ -20,6 +20,7 @@ import org.rouse.messages.proto.Shelve;
 import org.rouse.messages.proto.Shelving;
 import org.rouse.rules.Limits;
 import org.rouse.shard.firing.Watermarks;
+import org.rouse.shard.home.LatchWaits;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.AlarmsChanged;
 import org.rouse.shard.proto.Fact;
@@ -52,6 +53,7 @@ final class LoggedAlarms {
             Map.entry("in-doubt", SOON_US),
             Map.entry(LockedReadings.KIND, SOON_US),
             Map.entry("throttled", SOON_US),
+            Map.entry(LatchWaits.ALARM_KIND, SOON_US),
             Map.entry("too-slow", SOON_US),
             Map.entry("expiring", SOON_US),
             Map.entry("expired", SOON_US),

@@ -56,15 +56,6 @@ final class LineHistory {
     private int gaps;
     private int blindGaps;
 
-    /** The last blind time that this leader has seen. Its step may be forgotten before the next reading comes. */
-    private long blindFromUs = Long.MAX_VALUE;
-
-    private long blindUntilUs = EVER_US;
-
-    /** What its bag held at the end of that time, and when a newer reading was first seen to break the line. */
-    private List<Entry> blindReadings = List.of();
-
-    private long brokenUs = Long.MAX_VALUE;
     private @Nullable SkippedReadings lastSkipped;
 
     /** How well the time of a step was watched. In a gap its tuples are only those of the step before. */
@@ -331,32 +322,9 @@ final class LineHistory {
         boolean isBlind = blindGaps != blindBefore && mayComeLate && context.clusterVersion() >= 4;
         long fromUs = Math.max(last().atUs, Math.min(watermarks.beforeGap(bag()), untilUs - 2)) + 1;
         Watch watch = isBlind ? Watch.BLIND : hasNeverBeenRead() ? Watch.UNREAD : Watch.UNFOLLOWED;
-        long earliestUs = fromUs - last().lateByUs;
         add(new Step(fromUs, last().tuples, last().isCrowded, false, watch));
-        if (isBlind) {
-            blindFromUs =
-                    fromUs < blindUntilUs + MatchTimeline.BLUR_US ? Math.min(blindFromUs, earliestUs) : earliestUs;
-            blindUntilUs = untilUs;
-            blindReadings = readings();
-            brokenUs = Long.MAX_VALUE;
-        }
         unrenewed = isBlind && mayHold(last()) ? readings() : null;
         return true;
-    }
-
-    /**
-     * If the step at this time is among the first readings after a blind time, the room may have been so since that began, unless an earlier one broke the line. One
-     * that was kept through a blind time may be dated late. Otherwise this gives {@link Long#MAX_VALUE}.
-     */
-    long blindSinceUs(long stepUs) {
-        if (!stepsAt(stepUs)) {
-            return Long.MAX_VALUE;
-        }
-        Step step = at(stepUs);
-        boolean isAmongTheFirst =
-                stepUs >= blindUntilUs && stepUs < Math.min(blindUntilUs + MatchTimeline.BLUR_US, brokenUs);
-        return Math.min(
-                isAmongTheFirst ? blindFromUs : Long.MAX_VALUE, step.mayBeLate() ? step.earliestUs() : Long.MAX_VALUE);
     }
 
     /** Asked as its device joins, which is logged before the first reading. Of another building's device only the bag is known. */
@@ -423,14 +391,6 @@ final class LineHistory {
         }
         loggedWatermarkUs = Math.min(loggedWatermarkUs, step.atUs);
         steps.add(step);
-        if (step.atUs >= blindUntilUs
-                && step.atUs < Math.min(blindUntilUs + MatchTimeline.BLUR_US, brokenUs)
-                && step.watch == Watch.OBSERVED
-                && !step.isGuess
-                && !mayHold(step)
-                && !blindReadings.containsAll(readings())) {
-            brokenUs = step.atUs;
-        }
         unlogged++;
     }
 

@@ -12,6 +12,7 @@ import org.rouse.messages.proto.Parcel;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Line;
+import org.rouse.rules.Resets;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.StaleVotes;
 import org.rouse.shard.proto.Begun;
@@ -95,7 +96,11 @@ final class AttemptFacts {
                         .setOutcome(refused ? Outcome.REFUSED : Outcome.ABORTED)
                         .setReason(refused ? why.getReason() : REFUSALS.getOrDefault(why.getReason(), why.getReason()))
                         .setBag(blamed(why))
-                        .setDetail(why.getDetail()));
+                        .setDetail(why.getDetail())
+                        .addAllLatchedBy(
+                                context.clusterVersion() >= Resets.CLUSTER_VERSION
+                                        ? why.getLatchedByList()
+                                        : List.of()));
     }
 
     /** The bag that it names, or else the transaction's first. */

@@ -88,14 +88,6 @@ public final class NameResolver {
                 : context.plan().devices().containsKey(bag);
     }
 
-    /** Whether the name may stand for a device, as far as is known yet. */
-    public boolean mayBeADevice(String bag) {
-        Heard known = heard.get(bag);
-        return known != null
-                ? !known.meaning.getStore()
-                : !Names.isBuiltIn(bag) && !context.plan().stores().contains(bag) && !sites().isStoreBag(bag);
-    }
-
     /** {@code safety} is the transaction, if it has that priority. Those that are asked then keep its tuples for it meanwhile. */
     Result lookUp(Program program, @Nullable TxnId safety) {
         long version = context.plan().source().getVersion();

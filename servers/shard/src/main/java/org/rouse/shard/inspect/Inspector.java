@@ -96,6 +96,7 @@ public final class Inspector {
             case RULES -> rules(request, search).forEach(found::addRules);
             case SETTINGS -> SettingRows.page(context, request, search).forEach(found::addSettings);
             case HOLDS -> holds(request, search).forEach(found::addHolds);
+            case LATCHES -> LatchRows.page(context, request, search).forEach(found::addLatches);
             case LOCKS -> locks(request, search).forEach(found::addLocks);
             case BATTERIES -> batteries(request, search).forEach(found::addBatteries);
             case TIMELINES -> timelines(request, search).forEach(timeline -> found.addTimelines(timeline.summary()));

@@ -65,9 +65,4 @@ final class BoundedBags implements Bags {
     public boolean mayTake(String bag, Entry entry) {
         return bags.mayTake(bag, entry);
     }
-
-    @Override
-    public boolean mayRead(String bag, Entry entry) {
-        return bags.mayRead(bag, entry);
-    }
 }

@@ -99,6 +99,7 @@ final class AlarmRenames {
             case "silent",
                     "fault",
                     "override",
+                    "latched",
                     "low-battery",
                     "mismatch",
                     "out-of-service",

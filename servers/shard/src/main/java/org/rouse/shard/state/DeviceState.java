@@ -405,22 +405,13 @@ public final class DeviceState {
         return holds.all();
     }
 
-    /** The point's last put and hold, unless a lesser {@code put} has moved the output since. */
+    /** The point's last {@code safety} puts and hold, unless a lesser {@code put} has moved the output since. */
     public List<SafetyCommand> safetyCommands(ValueData point) {
         return safetyCommands.isEmpty()
                 ? safetyCommands
                 : safetyCommands.stream()
                         .filter(command -> command.getTuple().getFields(0).equals(point))
                         .toList();
-    }
-
-    /** The newest {@code safety} command that stands on any of its outputs. */
-    public List<SafetyCommand> safetyCommands() {
-        return safetyCommands;
-    }
-
-    public @Nullable SafetyCommand newestSafetyCommand() {
-        return safetyCommands.isEmpty() ? null : safetyCommands.get(safetyCommands.size() - 1);
     }
 
     /** Whether the device has the hold at this time, or will have once its part is applied. */

@@ -9,6 +9,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Inheritance;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.rules.Names;
+import org.rouse.rules.Resets;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Tuple;
@@ -47,7 +48,11 @@ final class Installation {
         state.rests.keySet().retainAll(plan.rules().keySet());
         state.moments.keySet().retainAll(plan.rules().keySet());
         state.cascades.keySet().retainAll(plan.rules().keySet());
-        state.heldUp.keySet().retainAll(plan.rules().keySet());
+        state.heldUp
+                .values()
+                .removeIf(held -> !plan.rules().containsKey(held.getRule())
+                        && !(state.factVersion >= Resets.CLUSTER_VERSION
+                                && Lists.any(held.getSupersededList(), SupersededTuples::isOfEvents)));
         state.pasts.keepOnly(plan.rules().keySet());
         state.marks.keySet().retainAll(plan.rules().keySet());
         for (StoreBagSpec bag : plan.source().getBagsList()) {

@@ -89,6 +89,7 @@ public final class JoinSnapshots {
             if (point == null) {
                 state.take(name, entry.id());
             } else if (!withinRange(point, entry.tuple()).equals(entry.tuple())) {
+                Latches.clamped(state, name, entry.tuple(), withinRange(point, entry.tuple()));
                 state.shardBags.replace(
                         name, new Entry(DeviceTupleIds.put(device.nextNumber++, 0), withinRange(point, entry.tuple())));
             }

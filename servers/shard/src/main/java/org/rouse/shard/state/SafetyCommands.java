@@ -11,16 +11,20 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.ValueData;
 import org.rouse.messages.proto.Verb;
+import org.rouse.rules.Resets;
 import org.rouse.rules.TiedLines;
 import org.rouse.tuples.Age;
 
-/** Keeps the last {@code safety} command of each output, until a lesser {@code put} has given that another value. */
+/** Notes each output's last {@code safety} command as entries of cluster versions 4 and 5 did. {@link Latches} takes over from there. */
 final class SafetyCommands {
     private SafetyCommands() {}
 
     /** @param txn the commit, or the one that a follow-up follows, whose rule it keeps */
     static void note(ShardState state, List<Op> ops, Urgency urgency, TxnId txn, String rule, long steadyUs) {
-        for (Op op : state.factVersion >= TiedLines.CLUSTER_VERSION ? ops : List.<Op>of()) {
+        if (state.factVersion < TiedLines.CLUSTER_VERSION || state.factVersion >= Resets.CLUSTER_VERSION) {
+            return;
+        }
+        for (Op op : ops) {
             boolean counts = op.getVerb() == Verb.PUT || (op.getVerb() == Verb.HOLD && urgency == Urgency.SAFETY);
             DeviceState device = counts && op.getNumber() > 0 ? state.devices.get(op.getBag()) : null;
             if (device == null || (urgency != Urgency.SAFETY && device.safetyCommands.isEmpty())) {

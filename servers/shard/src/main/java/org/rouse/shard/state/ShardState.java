@@ -258,6 +258,10 @@ public final class ShardState {
         return marks.get(rule);
     }
 
+    public Collection<HeldUp> heldUp() {
+        return Collections.unmodifiableCollection(heldUp.values());
+    }
+
     public @Nullable HeldUp heldUp(long rule) {
         return heldUp.isEmpty() ? null : heldUp.get(rule);
     }

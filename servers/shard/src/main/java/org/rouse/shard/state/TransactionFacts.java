@@ -71,6 +71,13 @@ final class TransactionFacts {
             boolean supersedes =
                     state.factVersion < 3 || !decided.getDecision().getRule().equals(Owners.TIME_IS_UP);
             dateChanges(state, decided.getSteadyUs());
+            Latches.note(
+                    state,
+                    ops,
+                    decided.getUrgency(),
+                    txn,
+                    follows,
+                    decided.getDecision().getRule());
             List<Timing> timings = StageTimings.of(state, decided);
             StageTimings.around(
                     state,
@@ -132,6 +139,13 @@ final class TransactionFacts {
             long decidedUs =
                     resolved.getDecidedSteadyUs() != 0 ? resolved.getDecidedSteadyUs() : resolved.getSteadyUs();
             dateChanges(state, decidedUs);
+            Latches.note(
+                    state,
+                    prepared.getOpsList(),
+                    prepared.getUrgency(),
+                    prepared.getTxn(),
+                    prepared.hasFollows() ? prepared.getFollows() : null,
+                    prepared.getSafetyRule());
             StageTimings.around(
                     state,
                     resolved.getTimingsList(),

@@ -10,6 +10,8 @@ import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
 import org.rouse.scenario.generation.Dice;
+import org.rouse.simulation.Operator;
+import org.rouse.simulation.ResetOptions;
 import org.rouse.simulation.SimulatedCampus;
 import org.rouse.simulation.Simulation;
 import org.rouse.site.SiteFiles;
@@ -21,6 +23,7 @@ public final class PlantTrial {
 
     private final Scenario scenario;
     private final long roundUs;
+    private final Operator operator;
 
     public PlantTrial(long seed) {
         Dice dice = new Dice(seed);
@@ -30,7 +33,8 @@ public final class PlantTrial {
         PlantTraffic traffic = new PlantTraffic(dice.split(), lines);
         List<Fault> faults = new PlantTroubles(dice.split(), lines, rules.names).faults;
         roundUs = dice.pick(List.of(11, 47)) * 1_000_000L;
-        SiteFiles files = site.files(rules.text());
+        SiteFiles files = site.files(ResetOptions.addedTo(rules.text(), seed));
+        operator = new Operator(seed, request -> false, PlantTraffic.SPAN_MS * 1_500L);
         scenario = new Scenario(
                 files,
                 SiteLoader.load(files),
@@ -41,13 +45,14 @@ public final class PlantTrial {
                 traffic.requests);
     }
 
-    /** It lacks the operator, who acknowledges the alarms that keep stages waiting. */
+    /** After the play it has the operator's resets too. It lacks their acknowledgements of the alarms that keep stages waiting. */
     public Scenario scenario() {
-        return scenario;
+        return operator.addedTo(scenario);
     }
 
     public RunRecord play() {
         return Simulation.run(scenario, Protocol.WAKE_AWARE, progress -> {}, campus -> {
+            operator.begin(campus);
             for (long atUs = roundUs; atUs < 2_000L * PlantTraffic.SPAN_MS; atUs += roundUs) {
                 campus.loop().after(atUs, () -> PlantSite.BUILDINGS.forEach(building -> acknowledge(campus, building)));
             }

@@ -52,12 +52,16 @@ final class Clients {
         loop.after(zeroUs + request.atUs() - loop.nowUs(), () -> {
             if (!stopped) {
                 unsent--;
-                Call call = new Call(request);
-                open.add(call);
-                call.send();
+                send(request);
                 sendNext(zeroUs, requests);
             }
         });
+    }
+
+    private void send(Request request) {
+        Call call = new Call(request);
+        open.add(call);
+        call.send();
     }
 
     private final class Call {
@@ -84,6 +88,7 @@ final class Clients {
             if (open.remove(this)) {
                 recorder.write(new ClientAnswer(
                         request.key(), sentUs, loop.wallUs(), reply.outcome(), reply.reason(), reply.txn()));
+                cluster.answered(request, reply, Clients.this::send);
             }
         }
     }

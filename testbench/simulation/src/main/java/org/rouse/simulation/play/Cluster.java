@@ -2,6 +2,7 @@ package org.rouse.simulation.play;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BagContents;
@@ -41,6 +42,9 @@ public interface Cluster {
     /** Sends a request, and fails if that brings no outcome. {@code tries} counts its earlier sendings. */
     CompletableFuture<Reply> submit(Request request, int tries);
 
+    /** Hears a request's outcome, and may have others sent. */
+    default void answered(Request request, Reply reply, Consumer<Request> send) {}
+
     /** Stops the hardware, which then records its energy and bags. It is called once, and waited for. */
     CompletableFuture<Void> stopHardware();
 
@@ -61,5 +65,10 @@ public interface Cluster {
     record Reply(
             Outcome outcome,
             @Nullable String reason,
-            @Nullable String txn) {}
+            @Nullable String txn,
+            List<String> latchedBy) {
+        public Reply(Outcome outcome, @Nullable String reason, @Nullable String txn) {
+            this(outcome, reason, txn, List.of());
+        }
+    }
 }

@@ -48,7 +48,11 @@ public final class RecordingListener implements NodeListener {
 
     /** What a client that is shown this decision has been told. */
     public static Cluster.Reply reply(Decision decision) {
-        return new Cluster.Reply(outcome(decision), reason(decision), decision.hasTxn() ? id(decision.getTxn()) : null);
+        return new Cluster.Reply(
+                outcome(decision),
+                reason(decision),
+                decision.hasTxn() ? id(decision.getTxn()) : null,
+                decision.getLatchedByList().stream().map(Protos::text).toList());
     }
 
     @Override

@@ -28,6 +28,7 @@ import org.rouse.tuples.BatteryBudget;
 final class Recovery {
     private static final List<Integer> ROUNDS_AT_S = List.of(0, 10, 30, 50, 70, 100);
     private static final Duration PROBE_DEADLINE = Duration.ofSeconds(15);
+    private static final String PROBE = "probe:";
     private static final int OPERATOR_EVERY_S = 15;
     private static final long STARVING_US = 60_000_000;
     private static final int STARVING_ATTEMPTS = 3;
@@ -184,7 +185,11 @@ final class Recovery {
         return energy.extraUc() - energy.unavoidableUc() + BEFORE_ZERO_UC > days * energy.allowanceUcADay();
     }
 
+    static boolean isProbe(Request request) {
+        return request.key().startsWith(PROBE);
+    }
+
     private static String keyPrefix(String bag) {
-        return "probe:" + bag + ":";
+        return PROBE + bag + ":";
     }
 }

@@ -63,7 +63,7 @@ public final class Soak {
             RoughTrial trial = RoughTrial.of(seed);
             Scenario scenario = trial.scenario();
             List<String> failures = new ArrayList<>();
-            RunRecord record = play(scenario, () -> Simulation.run(scenario, Protocol.WAKE_AWARE), out, failures);
+            RunRecord record = play(() -> scenario, () -> Simulation.run(scenario, Protocol.WAKE_AWARE), out, failures);
             failures.addAll(trial.doubts(new History(scenario, record)));
             failures.replaceAll(failure -> failure + "\n    in " + trial);
             return verdict(seed, failures, record);
@@ -75,7 +75,7 @@ public final class Soak {
         return caught(seed, () -> {
             RoomTrial trial = new RoomTrial(seed);
             List<String> failures = new ArrayList<>();
-            RunRecord record = play(trial.scenario(), trial::play, out, failures);
+            RunRecord record = play(trial::scenario, trial::play, out, failures);
             failures.addAll(trial.doubts(new History(trial.scenario(), record)));
             if (!failures.isEmpty()) {
                 failures.set(0, failures.get(0).lines().findFirst().orElse("") + "\n    " + trial.tell(record));
@@ -89,7 +89,7 @@ public final class Soak {
         return caught(seed, () -> {
             PlantTrial trial = new PlantTrial(seed);
             List<String> failures = new ArrayList<>();
-            return verdict(seed, failures, play(trial.scenario(), trial::play, out, failures));
+            return verdict(seed, failures, play(trial::scenario, trial::play, out, failures));
         });
     }
 
@@ -98,7 +98,7 @@ public final class Soak {
         return caught(seed, () -> {
             Scenario scenario = new SiteTrial(seed).scenario();
             List<String> failures = new ArrayList<>();
-            RunRecord record = play(scenario, () -> Simulation.run(scenario, Protocol.WAKE_AWARE), out, failures);
+            RunRecord record = play(() -> scenario, () -> Simulation.run(scenario, Protocol.WAKE_AWARE), out, failures);
             failures.addAll(SiteTrial.doubts(new History(scenario, record)));
             return verdict(seed, failures, record);
         });
@@ -107,7 +107,7 @@ public final class Soak {
     private static Verdict run(long seed, int calm, boolean isAttended, @Nullable Path out) {
         Trial trial = Trial.of(seed, CALMS.get(calm), isAttended);
         List<String> failures = new ArrayList<>();
-        RunRecord record = play(trial.scenario(), trial::play, out, failures);
+        RunRecord record = play(trial::scenario, trial::play, out, failures);
         List<String> doubts = Recovery.doubts(trial.scenario().site(), record);
         if (calm == LONGEST) {
             if (!isAttended
@@ -123,13 +123,18 @@ public final class Soak {
         return verdict(seed, failures, record);
     }
 
-    /** Adds the broken promises to {@code failures}. */
+    /** Adds the broken promises to {@code failures}. An operator may add to the scenario as it is played. */
     private static RunRecord play(
-            Scenario scenario, Supplier<RunRecord> player, @Nullable Path out, List<String> failures) {
-        if (out != null) {
-            ScenarioFolder.write(scenario, ScenarioFolder.inRecord(out));
+            Supplier<Scenario> played, Supplier<RunRecord> player, @Nullable Path out, List<String> failures) {
+        RunRecord record;
+        try {
+            record = player.get();
+        } finally {
+            if (out != null) {
+                ScenarioFolder.write(played.get(), ScenarioFolder.inRecord(out));
+            }
         }
-        RunRecord record = player.get();
+        Scenario scenario = played.get();
         Report report = Verifier.verify(scenario, record);
         if (out != null) {
             RecordFolder.write(record, out);

@@ -13,6 +13,8 @@ import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
 import org.rouse.scenario.Stimulus;
 import org.rouse.scenario.generation.Dice;
+import org.rouse.simulation.Operator;
+import org.rouse.simulation.ResetOptions;
 import org.rouse.simulation.SimulatedCampus;
 import org.rouse.simulation.Simulation;
 import org.rouse.site.Site;
@@ -20,7 +22,8 @@ import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 
 /** All that one seed picks: some seconds of traffic and faults, and then a calm in which every device is probed. */
-record Trial(Scenario scenario, Protocol protocol, LogSizes logSizes, Consumer<SimulatedCampus> mischief) {
+record Trial(
+        Scenario drawn, Operator operator, Protocol protocol, LogSizes logSizes, Consumer<SimulatedCampus> mischief) {
     private static final List<LogSizes> SIZES = List.of(
             LogSizes.DEFAULT, new LogSizes(2_048, 4_000, 2_000, 4_096), new LogSizes(4_096, 16_000, 2_000, 16_384));
 
@@ -33,7 +36,8 @@ record Trial(Scenario scenario, Protocol protocol, LogSizes logSizes, Consumer<S
     static Trial of(long seed, Duration calm, boolean isAttended) {
         Dice dice = new Dice(seed);
         RandomSite randomSite = new RandomSite(dice.split(), seed % 3 == 0);
-        String rules = RuleGenerator.write(dice.split(), randomSite, "r", dice.between(1, 5));
+        String rules =
+                ResetOptions.addedTo(RuleGenerator.write(dice.split(), randomSite, "r", dice.between(1, 5)), seed);
         SiteFiles files = randomSite.files(rules);
         Site site = SiteLoader.load(files);
         int spanMs = dice.pick(List.of(3_000, 6_000, 12_000));
@@ -56,6 +60,7 @@ record Trial(Scenario scenario, Protocol protocol, LogSizes logSizes, Consumer<S
                 .withFaults(faults);
         return new Trial(
                 new Scenario(files, site, settings, randomSite.links(), stimuli, requests),
+                new Operator(seed, Recovery::isProbe, healed.toNanos() / 1000),
                 dice.chance(0.2) ? Protocol.TEXTBOOK : Protocol.WAKE_AWARE,
                 dice.pick(SIZES),
                 ((Consumer<SimulatedCampus>) mischief::begin)
@@ -65,9 +70,19 @@ record Trial(Scenario scenario, Protocol protocol, LogSizes logSizes, Consumer<S
                                 Recovery.acknowledgeDropped(campus, site, healed, isAttended ? calm : Duration.ZERO)));
     }
 
+    /** After the play it has the operator's resets too. */
+    Scenario scenario() {
+        return operator.addedTo(drawn);
+    }
+
     /** Only once, as the mischief draws while it goes. */
     RunRecord play() {
-        return Simulation.run(scenario, protocol, new Simulation.Economy(logSizes, true), progress -> {}, mischief);
+        return Simulation.run(
+                drawn,
+                protocol,
+                new Simulation.Economy(logSizes, true),
+                progress -> {},
+                mischief.andThen(operator::begin));
     }
 
     private static Settings.Wire wire(Dice dice) {

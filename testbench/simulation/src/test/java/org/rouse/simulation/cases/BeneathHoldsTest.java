@@ -102,7 +102,7 @@ class BeneathHoldsTest {
     void aCommandThatIsNowhereWorseAndSomewhereBetterCommitsInABreach() {
         Played played = exempt("put a/pump ('v', 60); hold a/pump ('v', 100) for 6s")
                 .rules(lines("rule calm; priority safety; when; rd a/s ('v', 2); do; put a/pump ('v', 1); end"))
-                .request(4_000, "base", NORMAL, lines("put a/pump ('v', 40)"))
+                .request(4_000, "base", NORMAL, lines(resetsFlush() + "put a/pump ('v', 40)"))
                 .request(5_000, "top", SAFETY, lines("hold a/pump ('v', 40)"))
                 .play(12);
 
@@ -125,12 +125,20 @@ class BeneathHoldsTest {
     void aTimedHoldThatKeepsTheInterlockIsNotReleasedEarlyButEndsOnTime() {
         Stage stage = exempt("put a/pump ('v', 80)")
                 .rules(lines("rule calm; priority safety; when; rd a/s ('v', 2); do; put a/pump ('v', 1); end"))
-                .request(4_000, "stop", MANUAL, lines("hold a/pump ('v', 0) for 70s"))
+                .request(4_000, "stop", MANUAL, lines(resetsFlush() + "hold a/pump ('v', 0) for 70s"))
                 .request(8_000, "early", MANUAL, lines("release a/pump ('v')"));
         CompletableFuture<Integer> holds = stage.holdsAt(80_000, "a/pump");
 
         assertThat(stage.play(85).result("early").reason()).isEqualTo("nok");
         assertThat(holds).isCompletedWithValue(0);
+    }
+
+    /** The rule's commit is the first, and so has the same id in every play. */
+    private String resetsFlush() {
+        Played played = exempt("put a/pump ('v', 80)")
+                .rules(lines("rule calm; priority safety; when; rd a/s ('v', 2); do; put a/pump ('v', 1); end"))
+                .play(4);
+        return "resets " + played.commits("flush").get(0).txn() + "; ";
     }
 
     private Stage exempt(String commands) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.rules.Priority;
 import org.rouse.verification.Verifier;
 
 /** Runs in which a rule does what the manual says, and which a check can easily misjudge. Each test first asserts what the rule did. */
@@ -14,24 +13,6 @@ class MisjudgedRecordsTest {
 
     MisjudgedRecordsTest(@TempDir Path folder) {
         stage = new Stage(folder).device("a/x", "sensor", "0");
-    }
-
-    @Test
-    void aMatchThatWasSupersededWhileItsSensorWasLockedIsNotForgotten() {
-        Played played = stage.actuators("a/fan", "a/gate")
-                .rules("rule vent; when; rd a/x (\"v\", > 4); do; put a/fan (\"v\", 1); end")
-                .fault("at: 900ms, do: jam, target: device a/gate, for: 4s")
-                .request(1_000, "lock", 4_000, "rd a/x (\"v\", >= 0); put a/gate (\"v\", 1)")
-                .fault("at: 1300ms, do: pause, target: coordinators, for: 700ms")
-                .sample(1_400, "a/x", 7, "")
-                .sample(1_500, "a/x", 2, "")
-                .sample(1_600, "a/x", 7, "")
-                .fault("at: 1800ms, do: jam, target: device a/x, for: 6s")
-                .request(2_500, "stop", Priority.SAFETY, "put a/fan (\"v\", 0)")
-                .playUnjudged(120);
-
-        assertThat(played.attempts("vent")).map(Played::story).endsWith("superseded");
-        assertPassesEveryCheck(played);
     }
 
     @Test
@@ -52,24 +33,6 @@ class MisjudgedRecordsTest {
                 .map(Played::story)
                 .containsExactly("committed", "may be a repeat [a/x, a/y]");
         assertPassesEveryCheck(played);
-    }
-
-    @Test
-    void aNewLeaderDoesNotTakeASupersededMatchForACommitThatTheNextMayRepeat() {
-        Played played = stage.device("a/y", "sensor", "0")
-                .actuators("a/fan")
-                .rules(
-                        "rule vent; when for 4s; rd a/x (\"v\", > 0); or a/y (\"v\", > 0); do; put a/fan (\"v\", 1); end")
-                .sample(10_000, "a/x", 1, "")
-                .fault("at: 11s, do: kill, target: device a/y")
-                .request(12_000, "stop", Priority.SAFETY, "put a/fan (\"v\", 0)")
-                .sample(20_000, "a/x", 0, "")
-                .request(22_000, "later", Priority.NORMAL, "put a/fan (\"v\", 2)")
-                .fault("at: 25s, do: kill, target: leader a, for: 5s")
-                .sample(35_000, "a/x", 1, "")
-                .play(70);
-
-        assertThat(played.attempts("vent")).map(Played::story).hasSize(2).noneMatch(story -> story.contains("repeat"));
     }
 
     @Test

@@ -2,7 +2,6 @@ package org.rouse.simulation.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.rules.Priority.COMFORT;
-import static org.rouse.rules.Priority.SAFETY;
 import static org.rouse.simulation.cases.HeldOutputTest.lines;
 
 import java.nio.file.Path;
@@ -39,65 +38,20 @@ class PlantSeedsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "a/notes, 7s, 1",
-        "b/notes, 7s, 1",
-        "a/notes, 40s, 1",
-        "b/notes, 40s, 1",
-        "a/notes, 40s, 0",
-        "b/notes, 7s, 0"
-    })
-    void aTokenThatReturnsBesideAReadingThatWasReportedLateMakesNoNewerMatch(String bag, String jam, int between) {
-        Played played = new Stage(folder)
-                .device("a/hob", "sensor", "0")
-                .actuators("a/gas")
-                .rules(lines("bag " + bag + " holds ('token')"))
-                .rules(lines(
-                        "rule cook; when; rd a/hob ('v', 1); get " + bag + " ('token'); do; put a/gas ('v', 1); end"))
-                .fault("at: 3s, do: jam, target: device a/hob, for: " + jam)
-                .sample(5_000, "a/hob", 1, "")
-                .request(8_000, "borrow", COMFORT, lines("get " + bag + " ('token')"))
-                .request(30_000, "shut", SAFETY, lines("put a/gas ('v', 0)"))
-                .request(40_000, "return", COMFORT, lines("put " + bag + " ('token')"))
-                .sample(33_000, "a/hob", between, "")
-                .sample(36_000, "a/hob", 1, "")
-                .play(120);
-
-        assertThat(played.commits("cook")).hasSize(between == 0 ? 1 : 0);
-    }
-
-    @ParameterizedTest
     @CsvSource({"3s, false", "45s, true", "70s, true"})
     void aTimedHoldThatKeepsAnInterlockIsReplacedOnlyByOneThatEndsNoSooner(String time, boolean commits) {
-        Played played = new Stage(folder)
+        Stage stage = new Stage(folder)
                 .device("a/s", "sensor", "0")
                 .actuators("a/pump", "a/valve")
                 .rules(lines("never dead-head; a/pump ('v', > 0); a/valve ('v', < 10); exempt flush; end"))
                 .rules(lines("rule flush; priority safety; when; rd a/s ('v', 1); do; put a/pump ('v', 80); end"))
-                .sample(2_000, "a/s", 1, "")
-                .request(4_000, "stop", COMFORT, lines("hold a/pump ('v', 0) for 70s"))
-                .request(34_000, "anew", COMFORT, lines("hold a/pump ('v', 0) for " + time))
+                .sample(2_000, "a/s", 1, "");
+        String resets = "resets " + stage.play(4).commits("flush").get(0).txn() + "; ";
+        Played played = stage.request(4_000, "stop", COMFORT, lines(resets + "hold a/pump ('v', 0) for 70s"))
+                .request(34_000, "anew", COMFORT, lines(resets + "hold a/pump ('v', 0) for " + time))
                 .play(110);
 
         assertThat(played.result("anew").committed()).isEqualTo(commits);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"a/gas", "b/gas"})
-    void noneOfSeveralEventsThatAreReportedAfterASafetyPutUndoesIt(String gas) {
-        Played played = new Stage(folder)
-                .eventLasting("a/button", 120)
-                .actuators(gas)
-                .rules(lines("rule cook; when; get a/button ('v', ?x); do; put " + gas + " ('v', ?x); end"))
-                .fault("at: 3s, do: jam, target: device a/button, for: 27s")
-                .sample(5_000, "a/button", 1, "")
-                .sample(10_000, "a/button", 2, "")
-                .sample(12_000, "a/button", 3, "")
-                .request(20_000, "shut", SAFETY, lines("put " + gas + " ('v', 0)"))
-                .sample(70_000, "a/button", 4, "")
-                .play(90);
-
-        assertThat(played.moves(gas)).containsExactly(0L, 4L);
     }
 
     @ParameterizedTest

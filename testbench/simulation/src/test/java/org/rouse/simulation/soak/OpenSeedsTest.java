@@ -68,14 +68,22 @@ class OpenSeedsTest {
     }
 
     @Test
-    @KnownBug(name = "rule-starves-beside-a-waiting-stage", failsWith = "starved")
     void noRuleStarvesBesideASafetyStageThatWaits() {
         assertAllHold(seed -> Soak.run(seed, null), 84_000_173);
     }
 
     @Test
-    void aMatchThatIsNewerThanASafetyCommandPassesItsCheck() {
-        assertAllHold(seed -> Soak.run(seed, null), 84_000_336, 84_001_311, 84_001_537, 84_004_048, 84_004_296);
+    void seedsInWhichWorkWasMisdatedAgainstASafetyPutPass() {
+        assertAllHold(
+                seed -> Soak.run(seed, null),
+                84_000_336,
+                84_001_311,
+                84_001_537,
+                84_004_048,
+                84_004_296,
+                86_008_536,
+                86_010_852,
+                86_003_099);
     }
 
     @Test

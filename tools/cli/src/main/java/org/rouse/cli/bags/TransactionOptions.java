@@ -3,7 +3,9 @@ package org.rouse.cli.bags;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.WhyOption;
@@ -15,6 +17,7 @@ import org.rouse.client.NoAnswerException;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Transaction;
+import org.rouse.rules.Resets;
 import org.rouse.rules.RuleText;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,6 +51,14 @@ final class TransactionOptions {
     @Option(names = "--wait", order = 103, description = "After a commit, wait until no part is pending.")
     private boolean waiting;
 
+    @Option(
+            names = "--resets",
+            paramLabel = "COMMIT",
+            split = ",",
+            order = 104,
+            description = "A safety commit whose latches this may undo. 'rouse latches' lists them.")
+    private List<String> resets = List.of();
+
     @Mixin
     private WhyOption why;
 
@@ -65,7 +76,7 @@ final class TransactionOptions {
 
     int send(Output output, String lines) throws IOException, InterruptedException {
         String used = key == null ? UUID.randomUUID().toString() : key;
-        Transaction transaction = new Transaction(used, lines, Duration.ofMillis(deadlineMs), priority);
+        Transaction transaction = new Transaction(used, withResets(lines), Duration.ofMillis(deadlineMs), priority);
         RouseClient client = why.client(cluster);
         Answer answer;
         try {
@@ -75,7 +86,25 @@ final class TransactionOptions {
         }
         Answer last = waiting && isPending(answer) ? awaitParts(output, client, used, answer) : answer;
         output.result(last, () -> Answers.inFull(last));
+        if (!last.latchedBy().isEmpty()) {
+            output.progress("If the cause is gone and it is safe, run this again"
+                    + (key == null ? "" : " under a new key") + " with --resets "
+                    + String.join(
+                            ",",
+                            Stream.concat(resets.stream(), last.latchedBy().stream())
+                                    .toList()));
+        }
         return (waiting ? last.applied() : last.committed()) ? Exit.FINE : Exit.FAILED;
+    }
+
+    /** The names share the first line, so that a mistake keeps its line's number. */
+    private String withResets(String lines) {
+        for (String commit : resets) {
+            if (!Resets.isCommit(commit)) {
+                throw Exit.badInput("--resets takes the id of a commit, such as b01.1.8; 'rouse latches' lists them");
+            }
+        }
+        return resets.isEmpty() ? lines : Resets.line(resets) + "; " + lines;
     }
 
     static RuntimeException unanswered(NoAnswerException silence, String key) {

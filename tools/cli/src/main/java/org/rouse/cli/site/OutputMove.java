@@ -24,7 +24,7 @@ import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /**
- * A command that a rule would give after an apply, by the bags as they are now. A hold or an interlock may yet stop it.
+ * A command that a rule would give after an apply, by the bags as they are now. A hold, a latch or an interlock may yet stop it.
  *
  * @param from the present command or the hold that it takes over from, if there is one
  * @param afterMs the rule's {@code when for}

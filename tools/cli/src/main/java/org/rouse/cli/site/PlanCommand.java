@@ -63,6 +63,7 @@ public final class PlanCommand implements Callable<Integer> {
             HeartbeatCost heartbeats,
             List<LoopCost> loops,
             HoldOutlook holds,
+            LatchOutlook latches,
             UnvotedOutlook noVote) {}
 
     @Override
@@ -101,6 +102,7 @@ public final class PlanCommand implements Callable<Integer> {
                 heartbeats.get(),
                 LoopCost.of(site, difference),
                 holds.get(),
+                inForce == null ? LatchOutlook.NONE : LatchOutlook.of(site, before.renames(), client),
                 UnvotedOutlook.of(site));
         plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(plan, () -> text(plan));
@@ -136,6 +138,7 @@ public final class PlanCommand implements Callable<Integer> {
         if (lines.isEmpty()) {
             lines.add("Nothing differs from version " + plan.base + ".");
             describe(lines, plan.holds);
+            describe(lines, plan.latches);
             describe(lines, plan.noVote);
             return String.join("\n", lines);
         }
@@ -186,6 +189,7 @@ public final class PlanCommand implements Callable<Integer> {
                 plan.loops.stream().map(LoopCost::sentence).toList());
         lines.addAll(plan.heartbeats.lines());
         describe(lines, plan.holds);
+        describe(lines, plan.latches);
         describe(lines, plan.noVote);
         lines.add("To apply just this: rouse apply " + folder + reach.typed()
                 + (plan.base == 0 ? "" : " --base " + plan.base));
@@ -205,6 +209,12 @@ public final class PlanCommand implements Callable<Integer> {
                 "rule",
                 holds.waiting());
         list(lines, "Ends the lower holds on what it puts", "rule", holds.ending());
+    }
+
+    private static void describe(List<String> lines, LatchOutlook latches) {
+        list(lines, "Commands nothing until a latch that stands now is reset", "rule", latches.waiting());
+        list(lines, "May reset a latch that stands now", "rule", latches.resetting());
+        list(lines, "May have latches, but no leader answered", "building", latches.unknown());
     }
 
     private static void describe(List<String> lines, UnvotedOutlook noVote) {

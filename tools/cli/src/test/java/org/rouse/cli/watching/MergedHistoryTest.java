@@ -61,6 +61,7 @@ class MergedHistoryTest {
                 null,
                 null,
                 null,
+                List.of(),
                 false,
                 false,
                 List.of(),

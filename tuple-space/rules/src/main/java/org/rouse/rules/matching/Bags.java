@@ -23,11 +23,6 @@ public interface Bags {
         return new Effect.Put(bag, new Entry(Long.MIN_VALUE + earlier.size(), tuple), false);
     }
 
-    /** Whether a {@code rd} may choose this tuple. */
-    default boolean mayRead(String bag, Entry entry) {
-        return true;
-    }
-
     /** Whether a {@code get} may choose this tuple. */
     default boolean mayTake(String bag, Entry entry) {
         return true;

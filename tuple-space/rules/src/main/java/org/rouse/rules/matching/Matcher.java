@@ -264,9 +264,7 @@ public final class Matcher {
         }
 
         private boolean mayChoose(Line.Seek seek, Entry entry) {
-            return seek.is(Line.Verb.GET)
-                    ? bags.mayTake(seek.bag(), entry)
-                    : seek.is(Line.Verb.NONE) || bags.mayRead(seek.bag(), entry);
+            return !seek.is(Line.Verb.GET) || bags.mayTake(seek.bag(), entry);
         }
 
         private boolean takeNext(Line.Seek seek) {

@@ -8,11 +8,18 @@ import org.rouse.rules.matching.Overlay;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 
-/** The tuples that a rule's queues had at some time. Later ones are not among them, however like they are. */
-public record QueuedTuples(List<HeldUp.Queue> queues) {
-    /** Orders the ids of one bag's events, or of its other tuples, from the oldest. Those that a bag starts with are negative. */
-    public static long place(long id) {
-        return DeviceTupleIds.isSampled(id) ? -id : Math.max(id, 0);
+/** Tuples that a release before 0.5.0 has given up as older than a {@code safety} put, and left in their bags. Rules still pass them over. */
+public record SupersededTuples(List<HeldUp.Queue> queues) {
+    public static final SupersededTuples NONE = new SupersededTuples(List.of());
+
+    /** The rule's own, and the events of any rule, so that no edit brings those back. */
+    public static SupersededTuples of(ShardState state, long rule) {
+        return state.heldUp.isEmpty()
+                ? NONE
+                : new SupersededTuples(state.heldUp.values().stream()
+                        .flatMap(held -> held.getSupersededList().stream()
+                                .filter(queue -> held.getRule() == rule || isOfEvents(queue)))
+                        .toList());
     }
 
     public static boolean isOfEvents(HeldUp.Queue queue) {
@@ -35,5 +42,10 @@ public record QueuedTuples(List<HeldUp.Queue> queues) {
         return queues.isEmpty()
                 ? bags
                 : (bag, pattern) -> Overlay.only(bags.find(bag, pattern), entry -> !contain(bag, entry));
+    }
+
+    /** Orders the ids of one bag's events, or of its other tuples, from the oldest. Those that a bag starts with are negative. */
+    private static long place(long id) {
+        return DeviceTupleIds.isSampled(id) ? -id : Math.max(id, 0);
     }
 }
