@@ -10,15 +10,15 @@ The first five have tests. The rest were only read, and none of those was remove
 | `then-order`: the last write supersedes | Allowed by "`then` keeps its order", and as strict. `StageChecksTest` spoils both orders. |
 | The soak's operator acknowledges `dropped` | A stage may wait for a person, but an operator in every long calm could hide other stalls. One now comes only if a run without ends with a `safety` put still owed. Three seeds in `OpenSeedsTest` need it. It has no spoiled record. |
 | `honest-doubt`: an `overflow` from a pause | Removed: it excused that device for the whole run. `RoomTruthTest` spoils it. |
-| `honest-doubt`: any other `overflow`; a lossy or receiverless device | Not allowed at all times of a run, as now. Only a real silence is a doubt. |
+| `honest-doubt`: any other `overflow`; a lossy or receiverless device | Not allowed at all times of a run. Only a real silence is a doubt. [Removed](four-excuses-removed.md). |
 | `honest-doubt`: a quick return, a first join, an edit | Allowed: "if one match cannot be told from two, the outcome says so". |
 | `shown-in-time` skips real processes, collisions, crowds and long paths | Not allowed: "a busy radio channel or a slow coordinator does not count as an outage". |
-| `no-silent-miss`: one alarm covers all of a rule's matches | Not allowed: an alarm is promised "whenever" a match ends without a commit. |
+| `no-silent-miss`: one alarm covers all of a rule's matches | Not allowed: an alarm is promised "whenever" a match ends without a commit. [Removed](four-excuses-removed.md). |
 | `no-silent-miss`: a late record; no alarm from a building that never told its alarms | Allowed: no time is promised, and the second cannot be known. |
 | `no-match-forgotten` waits 30 or 90 s | Not allowed: retries are promised within 10 s of an outage's end. The limit on retries covers only failures that a real attempt must test. |
-| `match-timing`: `when for` may be 1 s and 2% early | The 2% is allowed by "clocks run at about the right rate". The second is not. |
+| `match-timing`: `when for` may be 1 s and 2% early | The 2% is allowed by "clocks run at about the right rate". The second is not. [Removed](four-excuses-removed.md). |
 | `fresh-votes`: a reported stall with no fault, on real processes | Allowed by "Valid at the device". |
-| `fresh-votes` takes the cluster's time of proposal, and only lasting contradictions | Not allowed: the 2 s hold for every vote. Judged from [its entry](bug-checks-misjudge-a-starved-log.md). |
+| `fresh-votes` takes the cluster's time of proposal, and only lasting contradictions | Not allowed: the 2 s hold for every vote. Judged from [its entry](bug-checks-misjudge-a-starved-log.md). [Removed](four-excuses-removed.md). |
 | Time bounds restart after an outage | Allowed: "the time limits start again". |
 | A fault counts against every shard of its site | Not allowed: the condition is a majority of that building's replicas. |
 | `enough-committed`: a half, or a twentieth | Not allowed as a check of "nine in ten". It only guards against an idle system. |

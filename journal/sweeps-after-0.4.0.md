@@ -15,6 +15,7 @@ Seeds 86015321 and 86016641 pass since [the fix for a restarted sensor](bug-new-
 
 These were not mended, and have no test. All but the `safety-stands` seeds and 85000222 were played again at `9da551ff`.
 The causes come from records and traces, and no fix has confirmed them.
+Where "the check seems wrong", [it was](four-excuses-removed.md#seeds-in-which-the-check-was-wrong).
 
 | Check | Seeds | What is known |
 |---|---|---|

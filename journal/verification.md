@@ -144,15 +144,15 @@ A part may state its clock's offset and uncertainty. To check a run on several m
 | `no-tuple-taken-twice` | No tuple is taken by two commits or leaves a device twice, and no event becomes two tuples. |
 | `locked-at-decision` | Each device held its lock at the decision, unless it had been wiped. |
 | `valid-at-decision` | Each `rd`, `get` and `none` held at the decision. Readings and events are judged by what the device had published. |
-| `fresh-votes` | No sample had contradicted an `rd` for over 2 s at its commit. If the log stalled, the 2 s count up to the proposal, and the cluster must have reported a `stale-vote` of at least that age. In simulation only a fault of coordinators may stall it. |
+| `fresh-votes` | A vote is no younger than the first sample that contradicted it, nor, in simulation, than the last frame that its device got through. It is at most 2 s old at its commit. If the log stalled, the 2 s count up to the proposal, and the cluster must have reported a `stale-vote` of at least the whole age. In simulation only a fault of coordinators may stall it, and the proposal is dated by the true clock. |
 | `serial-order` | What commits put, read, took and replaced allows one order, in which those decided before another began come first. |
 | `final-bags` | Final bags and snapshots hold what the commits and the room left. |
 | `once-a-match` | Between two commits of a rule its match ended, or a value that `do` uses changed. Otherwise the second says `may_be_repeat`. Below `safety` that is allowed only after a break that the shard saw. |
-| `match-timing` | A rule takes events in order. A `when for` fires only once its lines have held in the room for that long, and counts no time without power. `at most every` waits its time too. |
+| `match-timing` | A rule takes events in order. A `when for` fires only once its lines have held in the room for that long, less 2%, and counts no time without power. `at most every` waits its time too. |
 | `no-match-forgotten` | A match that could commit is tried within 30 s, plus its `when for`. After an outage or a failed attempt it has 60 s more. Tuples that a `safety` command has superseded are owed nothing, but newer ones are. |
-| `no-silent-miss` | A match whose readings were logged in the end, and an event that fitted a rule and expired, has a commit or another attempt of its own on record. If it did not commit, and the rule is `safety` or has an `alarm` line, a `missed` alarm is open or was acknowledged. `blocked` will do if the match ended while a sensor was blind. Matches that reach into a summary may share a `may_have_missed` that names its sensor. |
+| `no-silent-miss` | A match whose readings were logged in the end, and an event that fitted a rule and expired, has a commit or another attempt of its own on record. If it did not commit, and the rule is `safety` or has an `alarm` line, the alarm `missed` counts one more for it. `blocked` will do if the match ended while a sensor was blind. Matches that reach into a summary may share a `may_have_missed` that names its sensor. |
 | `no-false-miss` | Each `missed` attempt without `may_have_missed` has a match of its own that really was, lasted its time, had ended, and never committed. |
-| `honest-doubt` | Each bag in `unheard` is one that the rule reads, and something really kept it from being heard. A rule "may have missed" only what the other bags allow. A `repeat` alarm has a match that did commit twice. |
+| `honest-doubt` | Each bag in `unheard` is one that the rule reads, and something really kept it from being heard near that time: a fault, lost frames followed by silence, or a sample for which it had no room. A rule "may have missed" only what the other bags allow. A `repeat` alarm has a match that did commit twice. |
 | `true-summaries` | A summary is of one sensor's readings, has their true extremes, hides nothing that feeds a `safety` rule or an alarm, and has its `skipped` alarm. |
 | `one-result` | Each key, and each attempt that locked a device, has one result with a reason. Clients are told that result, within 5 s of their deadline (30 s in a run with faults). |
 | `replicas-agree` | Replicas applied the same decisions and gave out the same numbers. |
@@ -194,7 +194,8 @@ that each took to be logged.
 - The room's truth covers a `when` of sensors, store bags and at most one event. It leaves out `clock`, `health`, slots, actuators, and store bags that have held over 500 tuples.
   For such a rule `once-a-match` judges each line alone, `match-timing` passes over its alternatives, and `no-silent-miss` and `no-false-miss` say nothing.
 - A match that no sensor had power to see is owed nothing. An event is owed a record only if the other lines held for all of its life.
-- `honest-doubt` believes any doubt about a device whose path loses frames, or which has no wake-up receiver. `once-a-match` accepts any `safety` commit that says `may_be_repeat`.
+- For a rule outside the room's truth, `honest-doubt` accepts a silence at any earlier time. It believes any doubt about another building's store bag if the wire loses messages. `once-a-match` accepts any `safety` commit that says `may_be_repeat`.
 - Below `safety`, `once-a-match` asks for no flag or alarm if the shard was never told that the lines held throughout.
-- One `missed` or `repeat` alarm of a rule counts for all of its matches, and a `missed` attempt counts however late it comes.
+- One `repeat` alarm of a rule counts for all of its matches. `missed` alarms are counted, not dated, and a `missed` attempt counts however late it comes.
+- On real processes, the time of a stalled commit's proposal is the cluster's own word.
 - The values that a client was told are not in the record; only the outcome and `txn` are.

@@ -53,9 +53,9 @@ final class SimulatedAir {
         return data.gateway();
     }
 
-    Place addPlace(long hardwareId, Link link) {
+    Place addPlace(long hardwareId, Link link, PathLog log) {
         Place place =
-                new Place(hardwareId, new RadioPath(link, radio.burst().toNanos() / 1000, agenda.nowUs(), random));
+                new Place(hardwareId, new RadioPath(link, radio.burst().toNanos() / 1000, agenda.nowUs(), random), log);
         if (places.putIfAbsent(hardwareId, place) != null) {
             throw new IllegalArgumentException("two devices of one cell have the hardware id " + hardwareId);
         }
@@ -112,6 +112,8 @@ final class SimulatedAir {
                 for (Place place : mayBeCalled(addresses)) {
                     if (place.station != null && !place.path.losesOverAllHops(agenda.nowUs())) {
                         place.station.callArrives(addresses);
+                    } else {
+                        place.log.lost();
                     }
                 }
             }
@@ -158,13 +160,15 @@ final class SimulatedAir {
     /** Where one device stands. */
     final class Place implements Antenna {
         private final RadioPath path;
+        private final PathLog log;
         /** The device's radio, and then its relays' on the way to the gateway. */
         private final List<Transmitter> upward;
 
         private @Nullable Station station;
         private boolean mute;
 
-        private Place(long hardwareId, RadioPath path) {
+        private Place(long hardwareId, RadioPath path, PathLog log) {
+            this.log = log;
             this.path = path;
             this.upward = IntStream.range(0, path.hops())
                     .mapToObj(place -> data.onPath(hardwareId, place))
@@ -182,7 +186,10 @@ final class SimulatedAir {
                             return false;
                         }
                         if (hop == path.hops()) {
-                            arrive(frame, () -> gateways.accept(frame, hop));
+                            arrive(frame, () -> {
+                                log.arrived();
+                                gateways.accept(frame, hop);
+                            });
                         }
                         return hop < path.hops();
                     })
@@ -202,7 +209,11 @@ final class SimulatedAir {
         }
 
         private boolean loses() {
-            return jams > 0 || path.losesHop(agenda.nowUs());
+            boolean loses = jams > 0 || path.losesHop(agenda.nowUs());
+            if (loses) {
+                log.lost();
+            }
+            return loses;
         }
     }
 

@@ -1,11 +1,14 @@
 package org.rouse.hardware;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -34,6 +37,7 @@ public final class SimulatedCell {
     private final List<Port> ports = new ArrayList<>();
     private final Map<Long, SimulatedAir.Place> vacancies = new HashMap<>();
     private final Map<Long, Link> linksByName = new HashMap<>();
+    private final Map<Long, PathLog> logsByName = new HashMap<>();
     private final Set<Long> units = new HashSet<>();
     private BiConsumer<Frame, List<Long>> overhearer = (frame, hardwareIds) -> {};
     private int callsThisSecond;
@@ -63,7 +67,7 @@ public final class SimulatedCell {
         this.format = FrameFormat.of(radio);
         this.devices = new DeviceRack(agenda, format, bench);
         for (DeviceSetup setup : setups) {
-            SimulatedAir.Place place = air.addPlace(setup.provisioning().hardwareId(), setup.link());
+            SimulatedAir.Place place = place(setup);
             units.add(setup.provisioning().hardwareId());
             linksByName.put(HardwareId.of(setup.provisioning().name()), setup.link());
             if (runsElsewhere.test(setup.provisioning().name())) {
@@ -89,7 +93,7 @@ public final class SimulatedCell {
     /** Puts up a new unit of a device, with its power on. The old one runs on, but stimuli and faults go to the new. */
     public void replace(DeviceSetup setup) {
         units.add(setup.provisioning().hardwareId());
-        SimulatedAir.Place place = air.addPlace(setup.provisioning().hardwareId(), setup.link());
+        SimulatedAir.Place place = place(setup);
         place.occupy(devices.installPowered(setup, place));
     }
 
@@ -107,7 +111,7 @@ public final class SimulatedCell {
     public Optional<Antenna> admit(long deviceName, long hardwareId, Station station) {
         Link link = linksByName.get(deviceName);
         if (link != null && units.size() < linksByName.size() + MOST_NEW_UNITS && units.add(hardwareId)) {
-            vacancies.put(hardwareId, air.addPlace(hardwareId, link));
+            vacancies.put(hardwareId, air.addPlace(hardwareId, link, requireNonNull(logsByName.get(deviceName))));
         }
         SimulatedAir.Place place = vacancies.get(hardwareId);
         if (place == null) {
@@ -134,6 +138,19 @@ public final class SimulatedCell {
 
     public ChannelUse use() {
         return air.use();
+    }
+
+    /** When a frame of this device last reached the gateway, up to a recent time on the wall clock. Empty if that is not known. */
+    public OptionalLong lastHeardUs(String device, long byUs) {
+        PathLog log = logsByName.get(HardwareId.of(device));
+        return log == null ? OptionalLong.empty() : log.lastHeardUs(byUs);
+    }
+
+    private SimulatedAir.Place place(DeviceSetup setup) {
+        String device = setup.provisioning().name();
+        PathLog log =
+                logsByName.computeIfAbsent(HardwareId.of(device), any -> new PathLog(device, agenda::wallUs, recorder));
+        return air.addPlace(setup.provisioning().hardwareId(), setup.link(), log);
     }
 
     private void countCall() {

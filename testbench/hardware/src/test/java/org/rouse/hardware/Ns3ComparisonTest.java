@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.platform.VirtualClock;
+import org.rouse.record.MemoryRecorder;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
 import org.rouse.wire.Frame;
@@ -114,7 +115,8 @@ class Ns3ComparisonTest {
                     delaysUs[index] = clock.nowUs() - traffic.get(index).atUs();
                 });
         List<SimulatedAir.Place> places = IntStream.range(0, DEVICES)
-                .mapToObj(device -> air.addPlace(device, new Link(hops, 0)))
+                .mapToObj(device ->
+                        air.addPlace(device, new Link(hops, 0), new PathLog("", () -> 0, new MemoryRecorder())))
                 .toList();
         for (int index = 0; index < FRAMES; index++) {
             Sending sending = traffic.get(index);

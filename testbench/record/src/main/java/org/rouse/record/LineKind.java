@@ -20,6 +20,9 @@ enum LineKind {
     DISAGREEMENT(RecordLine.Disagreement.class),
     CLOCK(RecordLine.Clock.class),
     STALE_VOTE(RecordLine.StaleVote.class),
+    PROPOSED(RecordLine.Proposed.class),
+    LAST_HEARD(RecordLine.LastHeard.class),
+    SILENCE(RecordLine.Silence.class),
     RUN(RecordLine.Run.class);
 
     private static final LineKind[] ALL = values();

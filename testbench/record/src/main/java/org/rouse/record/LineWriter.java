@@ -58,6 +58,9 @@ public final class LineWriter implements Closeable {
             case BAG -> bag((RecordLine.Bag) line);
             case ACKNOWLEDGED -> acknowledged((RecordLine.Acknowledged) line);
             case STALE_VOTE -> staleVote((RecordLine.StaleVote) line);
+            case PROPOSED -> proposed((RecordLine.Proposed) line);
+            case LAST_HEARD -> lastHeard((RecordLine.LastHeard) line);
+            case SILENCE -> silence((RecordLine.Silence) line);
             case ENERGY -> energy((Energy) line);
             case FAULT -> fault((FaultLine) line);
             case SHOWN_APPLIED -> shown((RecordLine.ShownApplied) line);
@@ -220,6 +223,23 @@ public final class LineWriter implements Closeable {
         json.writeStringField("txn", line.txn());
         time("age", line.ageUs());
         time("waited", line.waitedUs());
+    }
+
+    private void proposed(RecordLine.Proposed line) throws IOException {
+        time("t", line.atUs());
+        json.writeStringField("txn", line.txn());
+    }
+
+    private void lastHeard(RecordLine.LastHeard line) throws IOException {
+        time("t", line.atUs());
+        json.writeStringField("txn", line.txn());
+        json.writeStringField("device", line.device());
+    }
+
+    private void silence(RecordLine.Silence line) throws IOException {
+        time("from", line.fromUs());
+        time("to", line.untilUs());
+        json.writeStringField("device", line.device());
     }
 
     private void acknowledged(RecordLine.Acknowledged line) throws IOException {

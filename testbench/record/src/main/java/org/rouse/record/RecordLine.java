@@ -21,6 +21,9 @@ public sealed interface RecordLine
                 RecordLine.Bag,
                 RecordLine.Acknowledged,
                 RecordLine.StaleVote,
+                RecordLine.Proposed,
+                RecordLine.LastHeard,
+                RecordLine.Silence,
                 RecordLine.ShownApplied,
                 RecordLine.ShownSample,
                 RecordLine.Skipped,
@@ -58,6 +61,15 @@ public sealed interface RecordLine
 
     /** The cluster's report that this commit waited so long in the log, and rested on a sensor's vote of this age. Both are upper bounds. */
     record StaleVote(String txn, long ageUs, long waitedUs) implements RecordLine {}
+
+    /** Only in simulation: when the leader decided on this commit, by the true clock. The log then had yet to commit it. */
+    record Proposed(long atUs, String txn) implements RecordLine {}
+
+    /** Only in simulation: when a frame of this device had last reached a gateway, as this commit was proposed. */
+    record LastHeard(long atUs, String txn, String device) implements RecordLine {}
+
+    /** The air lost a frame or a call of this device's at the first time, and nothing came from the device until the second. */
+    record Silence(long fromUs, long untilUs, String device) implements RecordLine {}
 
     /** Optional: when a client could first see that this device's part was {@code applied}. */
     record ShownApplied(long atUs, String txn, String device) implements RecordLine {}

@@ -85,6 +85,9 @@ public final class RecordMerge {
         applied.forEach((part, atUs) -> extras.add(new ShownApplied(atUs + shiftUs, part.txn(), part.device())));
         readable.forEach((sample, atUs) -> extras.add(new ShownSample(atUs + shiftUs, sample.device(), sample.id())));
         extras.addAll(sorted(RecordLine.WakeCalls.class, RecordLine.WakeCalls::atUs));
+        extras.addAll(sorted(RecordLine.Proposed.class, RecordLine.Proposed::atUs));
+        extras.addAll(sorted(RecordLine.LastHeard.class, RecordLine.LastHeard::atUs));
+        extras.addAll(sorted(RecordLine.Silence.class, RecordLine.Silence::fromUs));
         others.stream().filter(RecordLine.ColdStart.class::isInstance).forEach(extras::add);
         extras.addAll(sorted(NodeUsage.class, NodeUsage::fromUs));
         timerLags.forEach((lateUs, count) -> extras.add(new RecordLine.TimerLag(lateUs, count)));
@@ -195,6 +198,15 @@ public final class RecordMerge {
         }
         if (line instanceof RecordLine.WakeCalls calls) {
             return new RecordLine.WakeCalls(calls.atUs() + us, calls.cell(), calls.count());
+        }
+        if (line instanceof RecordLine.Proposed proposed) {
+            return new RecordLine.Proposed(proposed.atUs() + us, proposed.txn());
+        }
+        if (line instanceof RecordLine.LastHeard heard) {
+            return new RecordLine.LastHeard(heard.atUs() + us, heard.txn(), heard.device());
+        }
+        if (line instanceof RecordLine.Silence silence) {
+            return new RecordLine.Silence(silence.fromUs() + us, silence.untilUs() + us, silence.device());
         }
         if (line instanceof NodeUsage u) {
             return new NodeUsage(u.fromUs() + us, u.toUs() + us, u.role(), u.counter(), u.amount());

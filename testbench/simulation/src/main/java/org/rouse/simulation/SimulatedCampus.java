@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -143,17 +144,27 @@ public final class SimulatedCampus implements Cluster {
         NodeSettings settings = new NodeSettings(
                         names, scenario.settings().replicas(), TokenGrant.hash("never used"), logSizes)
                 .withPlaces(Wan.of(scenario).places());
+        TrueProposals proposals = new TrueProposals(clock::wallUs, recorder, this::lastHeardUs);
         for (String name : names) {
-            coordinators.put(
-                    name,
-                    new CoordinatorMachine(
-                            name, clock, network, settings, random.split(), process -> new RecordingListener(
-                                            recorder,
-                                            clock::wallUs,
-                                            decisions,
-                                            why -> clock.execute(() -> stopItself(name, process, why)))
-                                    .comparedIn(replicas)));
+            coordinators.put(name, new CoordinatorMachine(name, clock, network, settings, random.split(), process -> {
+                process.watchWallClock(proposals::read);
+                return new RecordingListener(
+                                recorder,
+                                clock::wallUs,
+                                decision -> {
+                                    proposals.decided(decision);
+                                    decisions.accept(decision);
+                                },
+                                why -> clock.execute(() -> stopItself(name, process, why)))
+                        .comparedIn(replicas);
+            }));
         }
+    }
+
+    private OptionalLong lastHeardUs(String bag, long byUs) {
+        SiteDevice device = scenario.site().device(bag);
+        SimulatedCell cell = device == null ? null : cells.get(device.cell());
+        return cell == null ? OptionalLong.empty() : cell.lastHeardUs(bag, byUs);
     }
 
     private void buildGateways(SplittableRandom random, Protocol protocol) {

@@ -1,6 +1,7 @@
 package org.rouse.simulation;
 
 import java.util.ArrayDeque;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
 import org.rouse.platform.VirtualClock;
@@ -38,6 +39,7 @@ final class SimulatedProcess implements Loop {
     private double freeAtUs;
     private boolean catchingUp;
     private long wallSkewUs;
+    private LongConsumer clockWatcher = wallUs -> {};
 
     SimulatedProcess(VirtualClock clock, ProcessorCost cost) {
         this.cost = cost;
@@ -51,7 +53,9 @@ final class SimulatedProcess implements Loop {
 
     @Override
     public long wallUs() {
-        return clock.wallUs() + wallSkewUs;
+        long wallUs = clock.wallUs() + wallSkewUs;
+        clockWatcher.accept(wallUs);
+        return wallUs;
     }
 
     /** To itself, a starved process seems to be at work on a slow processor. */
@@ -134,6 +138,11 @@ final class SimulatedProcess implements Loop {
         chargedUs += us;
         busyUs += us / cores;
         freeAtUs = Math.max(freeAtUs, (double) clock.nowUs()) + us / (slow ? Math.min(cores, CORES_WHILE_SLOW) : cores);
+    }
+
+    /** The watcher is shown each reading of the wall clock. */
+    void watchWallClock(LongConsumer watcher) {
+        clockWatcher = watcher;
     }
 
     void jumpWallClock(long byUs) {

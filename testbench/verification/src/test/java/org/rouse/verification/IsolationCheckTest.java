@@ -149,6 +149,7 @@ class IsolationCheckTest {
                 .breaks(Check.FRESH_VOTES, "no stale vote was reported");
         story.line(new RecordLine.StaleVote(late, 2_100_000, 0)).breaks(Check.FRESH_VOTES, "had waited only");
         story.without(RecordLine.StaleVote.class::isInstance)
+                .line(new RecordLine.Proposed(us(2991), late))
                 .line(new RecordLine.StaleVote(late, 1_500_000, 10_000))
                 .breaks(Check.FRESH_VOTES, "was reported as");
         story.without(RecordLine.StaleVote.class::isInstance)

@@ -77,6 +77,16 @@ class ResultsTest {
         story.breaks(Check.ONE_RESULT, "never had a result");
     }
 
+    @Test
+    void soIsOneThatWasSharedAfterAPowerCut() {
+        Story story = new Story("");
+        story.txn(200_000).commit();
+        story.line(new RecordLine.Numbered("a.1.9999", FAN, 1)).line(DeviceLine.lock(Story.us(1000), FAN, 1));
+        story.line(DeviceLine.off(Story.us(2000), FAN)).passes(Check.ONE_RESULT);
+        story.without(line -> line instanceof Attempt).txn(3000).commit();
+        story.breaks(Check.ONE_RESULT, "never had a result");
+    }
+
     private String commit(double ms) {
         return story.txnOf("b", ms)
                 .key("k")

@@ -10,9 +10,14 @@ import static org.rouse.verification.checks.Check.NO_FALSE_MISS;
 import static org.rouse.verification.checks.Check.NO_SILENT_MISS;
 import static org.rouse.verification.checks.Check.ONCE_A_MATCH;
 
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.rouse.record.Attempt;
+import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.record.RecordLine;
+import org.rouse.site.SiteFiles;
 
 /** Legal and illegal records of histories with faults, for the checks that judge a rule by its room. */
 class RoomTruthTest {
@@ -179,6 +184,65 @@ class RoomTruthTest {
         String text = "it reported in a pause that it had lost events";
         ward.story.line(new RecordLine.Acknowledged(Story.us(20_000), "a", 1, "overflow", ONE, text, 1));
         ward.mayHaveMissed(125, ONE).breaks(HONEST_DOUBT, "nothing kept it from being heard");
+    }
+
+    @Test
+    void anOverflowExcusesADoubtOnlyNearTheSampleThatWasLost() {
+        for (int lostS : List.of(20, 105)) {
+            WardRecord ward = new WardRecord("when; " + BOTH).shows(100, TWO, 1).shows(110, TWO, 0);
+            ward.story.sample(lostS * 1000, ONE, Story.tuple("v", 1));
+            ward.story.line(new RecordLine.Acknowledged(0, "a", 1, "overflow", ONE, "it ran out of room", 1));
+            ward.shows(lostS + 1, ONE, 0).mayHaveMissed(125, ONE);
+            if (lostS == 105) {
+                ward.story.passes(HONEST_DOUBT);
+            } else {
+                ward.breaks(HONEST_DOUBT, "nothing kept it from being heard");
+            }
+        }
+    }
+
+    @Test
+    void aLossyPathOrNoReceiverExcusesADoubtOnlyNearARealSilence() {
+        String rule = "rule r; when; rd a/lab/co2 (\"ppm\", > 1000); do; put a/lab/fan (\"speed\", 1); end";
+        String devices = "device,gateway,wake_period_s,on_demand\na/lab/co2,a/gw,10,no\na/lab/fan,a/gw,10,yes\n";
+        String points = "device,point,role,type\na/lab/co2,ppm,sensor,number\na/lab/fan,speed,actuator,number\n";
+        Story story = new Story(rule, Map.of(SiteFiles.DEVICES, devices, SiteFiles.POINTS, points));
+        story.line(new RecordLine.ShownSample(
+                Story.us(1_100), Story.CO2, story.ppm(1_000, 600).id()));
+        story.txn(125_000)
+                .rule("r")
+                .doubt(new Attempt.Doubt(false, true, List.of(Story.CO2)))
+                .abort("missed");
+        story.line(new RecordLine.Silence(Story.us(10_000), Story.us(20_000), Story.CO2));
+        story.breaks(HONEST_DOUBT, "nothing kept it from being heard");
+        story.line(new RecordLine.Silence(Story.us(110_000), Story.us(124_000), Story.CO2));
+        story.passes(HONEST_DOUBT);
+    }
+
+    @Test
+    void aTimerOnTheAbsenceOfEventsMayBeDoubtedOnlyJustAfterTheirDeviceFirstJoined() {
+        Story story = new Story(
+                "rule r; when for 2s; none a/door/reader (\"badge\", _); do; put a/lab/fan (\"speed\", 1); end");
+        story.line(DeviceLine.restore(0, Story.READER, 1, List.of()));
+        Attempt.Doubt doubt = new Attempt.Doubt(false, true, List.of(Story.READER));
+        story.txn(3_000).rule("r").doubt(doubt).abort("missed");
+        story.passes(HONEST_DOUBT).txn(60_000).rule("r").doubt(doubt).abort("missed");
+        story.breaks(HONEST_DOUBT, "nothing kept it from being heard");
+    }
+
+    @Test
+    void aTimerMayBeEarlyOnlyByTheRateOfAClock() {
+        for (String lines : List.of(EITHER, "rd a/one (\"v\", > 0)")) {
+            new WardRecord("when for 10s; " + lines)
+                    .shows(10, ONE, 1)
+                    .commits(19.85, ONE)
+                    .story
+                    .passes(MATCH_TIMING);
+            new WardRecord("when for 10s; " + lines)
+                    .shows(10, ONE, 1)
+                    .commits(19.75, ONE)
+                    .breaks(MATCH_TIMING, "only 9750 ms");
+        }
     }
 
     @Test

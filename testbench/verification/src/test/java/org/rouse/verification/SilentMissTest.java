@@ -9,6 +9,7 @@ import static org.rouse.verification.checks.Check.NO_SILENT_MISS;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine;
 import org.rouse.record.RecordLine;
 import org.rouse.site.SiteFiles;
@@ -62,6 +63,40 @@ class SilentMissTest {
         story.breaks(NO_SILENT_MISS, "no alarm");
         Tuple alarm = Tuple.of(Value.of("purge"), Value.of("did not act"), Value.of(1), Value.of("missed"));
         story.line(new RecordLine.Bag("a/:alarms", List.of(alarm))).passes(NO_SILENT_MISS);
+    }
+
+    @Test
+    void eachMatchThatASafetyRuleMissesRaisesItsAlarmAgain() {
+        for (String reason : List.of("missed", "nok")) {
+            Story story = new Story(Story.PURGE.replace("when", "priority safety\nwhen"));
+            readings(story, 50_000, 600, 1500, 600, 1500, 600);
+            story.txn(50_000).rule("purge").abort(reason);
+            story.txn(50_000).rule("purge").abort(reason);
+            story.line(new RecordLine.Acknowledged(0, "a", 1, "missed", "purge", "did not act", 1))
+                    .breaks(NO_SILENT_MISS, "2 matches of purge ended without a commit, and its alarms count only 1");
+            story.line(new RecordLine.Acknowledged(0, "a", 2, "missed", "purge", "did not act", 1))
+                    .passes(NO_SILENT_MISS);
+        }
+    }
+
+    @Test
+    void aCommitOnAValueThatAWipedSensorReadAgainServesTheMatchAfterTheWipe() {
+        String points = HOODED.get(SiteFiles.POINTS)
+                .replace("type\n", "type,deadband\n")
+                .replace("number\n", "number,\n");
+        Story story = new Story(
+                Story.PURGE,
+                Map.of(
+                        SiteFiles.DEVICES, HOODED.get(SiteFiles.DEVICES),
+                        SiteFiles.POINTS, points.replace("ppm,sensor,number,", "ppm,sensor,number,200")));
+        logged(story, 1_100, CO2, story.ppm(1_000, 950));
+        Tuple high = tuple("ppm", 1100);
+        int row = story.sample(5_000, CO2, high);
+        story.line(DeviceLine.wipe(Story.us(10_000), CO2)).line(DeviceLine.sample(Story.us(10_001), CO2, row, high));
+        Entry again = story.letOut(10_100, CO2, row, high);
+        logged(story, 10_200, CO2, again);
+        story.breaks(NO_SILENT_MISS, "no attempt").purge(10_300, again).commit();
+        story.passes(NO_SILENT_MISS);
     }
 
     @Test

@@ -93,7 +93,7 @@ final class Deadbands {
                 > DeviceHistory.countUpTo(device.restores(), before.atUs());
     }
 
-    private static boolean areClose(DeviceLine one, DeviceLine other, BigDecimal deadband) {
+    static boolean areClose(DeviceLine one, DeviceLine other, BigDecimal deadband) {
         return requireNonNull(one.tuple())
                 .get(1)
                 .isWithin(deadband, requireNonNull(other.tuple()).get(1));

@@ -1,12 +1,10 @@
 package org.rouse.verification.checks;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
@@ -40,14 +38,11 @@ final class HonestDoubt {
     /** The devices of a rule that has more, or is below {@code safety}, are asked in their windows. */
     private static final int MOST_WOKEN = 8;
 
-    /** Such an overflow excuses no more than its pause does. */
-    private static final Pattern LOST_IN_A_PAUSE = Pattern.compile("in a pause|without its waiting events");
-
     private final History history;
     private final Findings findings;
     private final JudgedRoom room;
     private final Spans nodeFaults;
-    private final Set<String> overflowed;
+    private final Silences silences;
     private final SkippedSpans skipped;
 
     private HonestDoubt(History history, Findings findings) {
@@ -55,11 +50,7 @@ final class HonestDoubt {
         this.findings = findings;
         room = new JudgedRoom(history);
         skipped = new SkippedSpans(history);
-        overflowed = new KnownAlarms(history)
-                .ofKind("overflow").keySet().stream()
-                        .filter(alarm -> !LOST_IN_A_PAUSE.matcher(alarm.text()).find())
-                        .map(KnownAlarms.Alarm::subject)
-                        .collect(toSet());
+        silences = new Silences(history, room);
         nodeFaults = history.outages().ofShards().union(history.outages().disturbing(FaultLine.Target.COORDINATOR));
     }
 
@@ -92,7 +83,7 @@ final class HonestDoubt {
             }
             if (!wasUnheard(bag, fromUs, untilUs)
                     && !isStillAsked(rule, matches, attempt, bag)
-                    && !hadYetToJoin(matches, attempt, bag)) {
+                    && !hadYetToJoin(rule, matches, attempt, bag)) {
                 return "names " + bag + " as unheard, and nothing kept it from being heard";
             }
         }
@@ -128,16 +119,17 @@ final class HonestDoubt {
                         .anyMatch(moment -> moment.line() instanceof Attempt);
     }
 
-    /** Whether a commit may have ended the match before the device's first join, until which nobody can hear it. */
-    private boolean hadYetToJoin(@Nullable Matches matches, Attempt attempt, String bag) {
+    /** Whether the match may have ended, or its timer begun, before the device's first join, until which nobody can hear it. */
+    private boolean hadYetToJoin(Rule rule, @Nullable Matches matches, Attempt attempt, String bag) {
         DeviceHistory device = history.device(bag);
-        if (matches == null
-                || !attempt.missed()
-                || device == null
-                || device.restores().isEmpty()) {
+        if (!attempt.missed() || device == null || device.restores().isEmpty()) {
             return false;
         }
         long joinedUs = device.restores().get(0).atUs();
+        if (matches == null) {
+            return !rule.dwell().isZero()
+                    && joinedUs >= attempt.decidedUs() - RECORDED_WITHIN_US - Times.micros(rule.dwell());
+        }
         List<String> unheard = attempt.doubt().unheard();
         return Stream.of(matches.realWithout(unheard), matches.unblurredWithout(unheard))
                 .flatMap(timeline -> timeline.possible().stream())
@@ -179,7 +171,7 @@ final class HonestDoubt {
                 .reduce(recentUs, Math::min);
     }
 
-    /** A path that loses frames, or a device that cannot be woken, can keep a shard waiting at any time. One that overflowed has passed readings over. */
+    /** Whether a fault, lost frames or lost samples really kept the bag from being heard in this time. */
     private boolean wasUnheard(String bag, long fromUs, long untilUs) {
         long sinceUs = fromUs - RuleWatch.HEARD_WITHIN_US;
         DeviceHistory device = history.device(bag);
@@ -188,10 +180,8 @@ final class HonestDoubt {
                     || Names.isBuiltIn(bag)
                     || history.scenario().settings().wire().loss() > 0;
         }
-        return history.scenario().link(bag).loss() > 0
-                || overflowed.contains(bag)
+        return silences.touch(device, sinceUs, untilUs)
                 || skipped.touch(bag, sinceUs, untilUs)
-                || !device.spec().onDemand()
                 || history.record().run().protocol().equals("textbook")
                 || history.outages()
                         .preventing(List.of(device))

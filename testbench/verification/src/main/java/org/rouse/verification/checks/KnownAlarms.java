@@ -43,6 +43,15 @@ final class KnownAlarms {
         return found;
     }
 
+    /** How often alarms of this kind were raised about the subject, in any words. */
+    long raisings(String kind, String subject) {
+        return counts.entrySet().stream()
+                .filter(known -> known.getKey().kind.equals(kind)
+                        && known.getKey().subject.equals(subject))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+    }
+
     /** Whether the building's shard told its bags at the end, and so would have told its alarms. */
     boolean answered(String building) {
         return answered.contains(building);

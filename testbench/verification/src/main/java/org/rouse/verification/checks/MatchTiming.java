@@ -95,8 +95,7 @@ final class MatchTiming {
 
     private static void waited(History history, Rule rule, Commit commit, Findings findings) {
         long dwellUs = Times.micros(rule.dwell());
-        // A sample's age is rounded up on the radio.
-        long latestStartUs = commit.decidedUs() - dwellUs + dwellUs / 50 + Times.SECOND_US + history.slackUs();
+        long latestStartUs = commit.decidedUs() - dwellUs + dwellUs / 50 + history.slackUs();
         Binding binding = Binding.of(Followed.by(commit, rule).lines(), commit);
         List<List<Line>> groups = Alternatives.groups(rule.when());
         for (int index = 0; index < groups.size(); index++) {
@@ -129,7 +128,7 @@ final class MatchTiming {
             Stretch real = begun == 0 ? null : stretches.get(begun - 1);
             if (real != null
                     && real.begin().atUs() <= votedUs
-                    && real.earliestBeginUs() > commit.decidedUs() - dwellUs + dwellUs / 50 + Times.SECOND_US / 2) {
+                    && real.begin().atUs() > commit.decidedUs() - dwellUs + dwellUs / 50 + history.slackUs()) {
                 String lasted = Times.text(commit.decidedUs() - real.begin().atUs());
                 findings.add(
                         rule.name() + " fired when its lines had held in the room for only " + lasted,

@@ -1,12 +1,12 @@
 package org.rouse.verification.checks;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.FaultLine;
+import org.rouse.record.RecordLine;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
@@ -16,14 +16,12 @@ import org.rouse.verification.history.Times;
 
 /**
  * Each match that a shard came to know of has a commit or another attempt of its own on record. If it ended with no commit, and the rule
- * is {@code safety} or has an {@code alarm} line, an alarm too. The matches that one summary hides may share a record that says so.
+ * is {@code safety} or has an {@code alarm} line, an alarm is raised for it too, which no other match shares. The matches that one summary hides may share a record that says so.
  */
 final class NoSilentMiss {
     private final History history;
     private final Findings findings;
     private final UnservedMatches unserved;
-    private final Set<String> alarmed = new HashSet<>();
-    private final Set<String> blocked = new HashSet<>();
     private final KnownAlarms alarms;
     private final SkippedSpans skipped;
 
@@ -33,8 +31,6 @@ final class NoSilentMiss {
         unserved = new UnservedMatches(history);
         skipped = new SkippedSpans(history);
         alarms = new KnownAlarms(history);
-        alarms.ofKind("missed").keySet().forEach(alarm -> alarmed.add(alarm.subject()));
-        alarms.ofKind("blocked").keySet().forEach(alarm -> blocked.add(alarm.subject()));
     }
 
     static void check(History history, Findings findings) {
@@ -45,6 +41,7 @@ final class NoSilentMiss {
     /** Each match claims the earliest attempt that can be its own, which leaves the most for the later ones. */
     private void judge(Rule rule) {
         List<Attempt> free = new ArrayList<>(history.failures(rule));
+        List<UnservedMatches.Match> ended = new ArrayList<>();
         for (UnservedMatches.Match match : unserved.of(rule)) {
             if (match.kind() != UnservedMatches.Kind.OPEN
                     && history.failures(rule).stream()
@@ -61,9 +58,12 @@ final class NoSilentMiss {
                 findings.add(what + " ended with no attempt on record", match.begin());
             } else if (attempt == null && !wasFailing(rule, match)) {
                 findings.add(what + " has no attempt on record", match.begin());
-            } else if (attempt != null && lacksAlarm(rule, match, attempt)) {
-                findings.add(what + " ended without a commit, and no alarm waits for a person", match.begin(), attempt);
+            } else if (match.kind() != UnservedMatches.Kind.OPEN && match.recordedByUs() < history.closingUs()) {
+                ended.add(match);
             }
+        }
+        if (callsAPerson(rule) && !history.failures(rule).isEmpty()) {
+            judgeAlarms(rule, ended);
         }
     }
 
@@ -86,15 +86,42 @@ final class NoSilentMiss {
         return history.failures(rule).stream().anyMatch(attempt -> !attempt.missed() && attempt.decidedUs() >= sinceUs);
     }
 
-    private boolean lacksAlarm(Rule rule, UnservedMatches.Match match, Attempt attempt) {
-        boolean callsAPerson = rule.priority() == Priority.SAFETY
+    private static boolean callsAPerson(Rule rule) {
+        return rule.priority() == Priority.SAFETY
                 || rule.actions().stream().anyMatch(line -> Names.ALARMS.equals(line.bag()));
-        return callsAPerson
-                && match.kind() != UnservedMatches.Kind.OPEN
-                && !alarmed.contains(rule.name())
-                && !(match.kind() == UnservedMatches.Kind.ENDED_UNSEEN && blocked.contains(rule.name()))
-                && match.recordedByUs() < history.closingUs()
-                && (alarms.answered(attempt.home()) || !leadersFailed());
+    }
+
+    /**
+     * An alarm counts how often it was raised. Each {@code missed} attempt needs one raising, and so does each match that no such attempt can
+     * stand for. While a blind sensor hides a match's end, the alarm {@code blocked} calls the person instead.
+     * Where {@code do} uses a reading, an attempt may tell only of the last values of a match that did commit, so there the matches count.
+     */
+    private void judgeAlarms(Rule rule, List<UnservedMatches.Match> ended) {
+        List<Attempt> failures = history.failures(rule);
+        if (leadersFailed() && !failures.stream().map(Attempt::home).allMatch(alarms::answered)) {
+            return;
+        }
+        List<Attempt> records = failures.stream()
+                .filter(attempt -> attempt.missed() && attempt.decidedUs() < history.closingUs())
+                .filter(attempt -> attempt.doubt().mayHaveMissed()
+                        || Binding.signature(rule).isEmpty())
+                .toList();
+        List<@Nullable RecordLine> owed = new ArrayList<>(records);
+        long blocked = alarms.raisings("blocked", rule.name());
+        int next = 0;
+        for (UnservedMatches.Match match : ended) {
+            next = Math.max(next, Times.countUpTo(records, Attempt::decidedUs, match.dueUs() - 1));
+            if (next++ >= records.size() && (match.kind() != UnservedMatches.Kind.ENDED_UNSEEN || blocked-- <= 0)) {
+                owed.add(match.begin());
+            }
+        }
+        long raised = alarms.raisings("missed", rule.name());
+        if (raised < owed.size()) {
+            findings.add(
+                    owed.size() + " matches of " + rule.name() + " ended without a commit, and "
+                            + (raised == 0 ? "no alarm waits for a person" : "its alarms count only " + raised),
+                    owed.stream().filter(Objects::nonNull).toList());
+        }
     }
 
     private boolean leadersFailed() {

@@ -98,7 +98,9 @@ final class OneResult {
             if (line.txn() == null) {
                 findings.add(device.name() + " locked under a number that no log gave out", line);
             } else if (history.attempt(line.txn()) == null
-                    && history.outages().ofShards().longestGapUs(earliestStartUs(lock, line.txn()), history.endUs())
+                    && history.outages()
+                                    .ofShards()
+                                    .longestGapUs(earliestStartUs(device, lock, line.txn()), history.endUs())
                             > TimeBounds.LOCK_US + 2 * longestSleepUs()) {
                 findings.add(line.txn() + " locked " + device.name() + " and never had a result", line);
             }
@@ -107,12 +109,15 @@ final class OneResult {
 
     /**
      * The number of an offer that was wiped before any log saw it is given out again, so that lock may be far older than
-     * the transaction which it is filed under. Ids are given in order, which dates the transaction instead.
+     * the transaction which it is filed under. So may one that outlasted a power cut, and was shared afterward. Ids are given in order,
+     * which dates the transaction instead.
      */
-    private long earliestStartUs(LockSpan lock, String txn) {
+    private long earliestStartUs(DeviceHistory device, LockSpan lock, String txn) {
+        boolean mayBeOlder = lock.wiped()
+                || history.outages().unpowered(device).touches(lock.taken().atUs(), lock.endUs(history.endUs()));
         String term = txn.substring(0, txn.lastIndexOf('.') + 1);
         return history.record().transactions().stream()
-                .filter(other -> lock.wiped() && other.txn().startsWith(term) && counter(other.txn()) < counter(txn))
+                .filter(other -> mayBeOlder && other.txn().startsWith(term) && counter(other.txn()) < counter(txn))
                 .mapToLong(other -> Math.min(other.begunUs(), other.decidedUs()))
                 .reduce(lock.taken().atUs(), Math::max);
     }

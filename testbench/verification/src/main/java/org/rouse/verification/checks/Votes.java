@@ -1,11 +1,14 @@
 package org.rouse.verification.checks;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine;
@@ -38,24 +41,34 @@ public final class Votes {
         List<Contradiction> found = new ArrayList<>();
         for (DeviceHistory device : history.devices()) {
             for (CommittedPart part : device.parts()) {
-                for (RecordedOp op : part.ops()) {
-                    if (op.verb() != RecordedOp.Verb.RD || device.role(op.tuple()) != Point.Role.SENSOR) {
-                        continue;
-                    }
+                for (RecordedOp op : sensorReads(part)) {
                     List<DeviceLine> samples = device.samples(DeviceHistory.point(op.tuple()));
-                    Pattern pattern = history.pattern(op);
-                    int taken = DeviceHistory.countUpTo(samples, part.commit().decidedUs());
-                    int first = taken;
-                    while (first > 0 && contradicts(device, samples.get(first - 1), pattern)) {
-                        first--;
-                    }
-                    if (first < taken) {
-                        found.add(new Contradiction(part.commit(), samples.get(first)));
+                    DeviceLine sample = contradiction(
+                            device, samples, history.pattern(op), part.commit().decidedUs());
+                    if (sample != null) {
+                        found.add(new Contradiction(part.commit(), sample));
                     }
                 }
             }
         }
         return found;
+    }
+
+    private static List<RecordedOp> sensorReads(CommittedPart part) {
+        return part.ops().stream()
+                .filter(op -> op.verb() == RecordedOp.Verb.RD && part.device().role(op.tuple()) == Point.Role.SENSOR)
+                .toList();
+    }
+
+    /** The first of the samples that had contradicted the pattern without a break up to this time. */
+    private static @Nullable DeviceLine contradiction(
+            DeviceHistory device, List<DeviceLine> samples, Pattern pattern, long atUs) {
+        int taken = DeviceHistory.countUpTo(samples, atUs);
+        int first = taken;
+        while (first > 0 && contradicts(device, samples.get(first - 1), pattern)) {
+            first--;
+        }
+        return first < taken ? samples.get(first) : null;
     }
 
     private static boolean contradicts(DeviceHistory device, DeviceLine sample, Pattern pattern) {
@@ -68,31 +81,78 @@ public final class Votes {
      * that takes a fault of coordinators. Real ones can also be short of processor time, which no record shows.
      */
     static void fresh(History history, Findings findings) {
+        Map<CommittedPart, RecordLine.LastHeard> lastHeard = new HashMap<>();
+        for (RecordLine.LastHeard line : history.record().extras(RecordLine.LastHeard.class)) {
+            Optional.ofNullable(history.part(line.txn(), line.device())).ifPresent(part -> lastHeard.put(part, line));
+        }
         Spans slowLog = history.outages().disturbing(FaultLine.Target.COORDINATOR);
-        long stalestUs = STALEST_US + history.record().uncertaintyUs();
-        for (Contradiction stale : contradictions(history)) {
-            if (stale.staleUs() <= stalestUs) {
-                continue;
-            }
-            RecordLine.StaleVote report = history.staleVote(stale.commit());
-            String wrong = null;
-            if (history.isSimulated()
-                    && !slowLog.touches(stale.sample().atUs(), stale.commit().decidedUs())) {
-                wrong = "";
-            } else if (report == null) {
-                wrong = ", and no stale vote was reported";
-            } else if (stale.staleUs() - report.waitedUs() > stalestUs) {
-                wrong = ", which had waited only " + Times.text(report.waitedUs());
-            } else if (stale.staleUs() > report.ageUs() + history.slackUs()) {
-                wrong = ", whose vote was reported as " + Times.text(report.ageUs()) + " old";
-            }
-            if (wrong != null) {
-                findings.add(
-                        "a sample had contradicted an rd for " + Times.text(stale.staleUs()) + " at its commit" + wrong,
-                        stale.sample(),
-                        stale.commit().attempt());
+        for (DeviceHistory device : history.devices()) {
+            for (CommittedPart part : device.parts()) {
+                for (RecordedOp op : sensorReads(part)) {
+                    DeviceLine sample = endOfVote(history, part, op);
+                    RecordLine.LastHeard heard = lastHeard.get(part);
+                    if (heard != null && (sample == null || heard.atUs() < sample.atUs())) {
+                        String what = device.name() + " had last been heard ";
+                        judge(history, slowLog, part.commit(), heard.atUs(), what, heard, findings);
+                    } else if (sample != null) {
+                        String what = "a sample had contradicted an rd ";
+                        judge(history, slowLog, part.commit(), sample.atUs(), what, sample, findings);
+                    }
+                }
             }
         }
+    }
+
+    /** The vote was given no later than {@code votedUs}, as {@code what} says and {@code proof} shows. */
+    private static void judge(
+            History history,
+            Spans slowLog,
+            Commit commit,
+            long votedUs,
+            String what,
+            RecordLine proof,
+            Findings findings) {
+        long stalestUs = STALEST_US + history.record().uncertaintyUs();
+        long ageUs = commit.decidedUs() - votedUs;
+        if (ageUs <= stalestUs) {
+            return;
+        }
+        RecordLine.StaleVote report = history.staleVote(commit);
+        long proposedUs = history.proposedUs(commit);
+        String wrong = null;
+        if (history.isSimulated() && !slowLog.touches(votedUs, commit.decidedUs())) {
+            wrong = "";
+        } else if (report == null) {
+            wrong = ", and no stale vote was reported";
+        } else if (proposedUs - votedUs > stalestUs) {
+            wrong = ", which had waited only " + Times.text(commit.decidedUs() - proposedUs);
+        } else if (ageUs > report.ageUs() + history.slackUs()) {
+            wrong = ", whose vote was reported as " + Times.text(report.ageUs()) + " old";
+        }
+        if (wrong != null) {
+            findings.add(what + Times.text(ageUs) + " before its commit" + wrong, proof, commit.attempt());
+        }
+    }
+
+    /**
+     * The sample that ended the vote before the commit, if one did. A device withdraws a vote for good, so it does not matter whether later
+     * samples fit again.
+     */
+    private static @Nullable DeviceLine endOfVote(History history, CommittedPart part, RecordedOp op) {
+        DeviceHistory device = part.device();
+        List<DeviceLine> samples = device.samples(DeviceHistory.point(op.tuple()));
+        Pattern pattern = history.pattern(op);
+        long decidedUs = part.commit().decidedUs();
+        long lockedUs = part.lock() == null ? decidedUs : part.lock().taken().atUs();
+        DeviceLine read = device.published(op.id());
+        // A reading that goes to actuators may be newer than its lock.
+        long fromUs = Math.min(decidedUs, read == null ? decidedUs : Math.max(lockedUs, history.takenUs(read)));
+        return Stream.concat(
+                        Stream.ofNullable(contradiction(device, samples, pattern, fromUs)),
+                        Times.between(samples, DeviceLine::atUs, fromUs + 1, decidedUs).stream()
+                                .filter(sample -> contradicts(device, sample, pattern)))
+                .findFirst()
+                .orElse(null);
     }
 
     /** A wipe ends a lock unseen, so a commit may still rest on the vote. */

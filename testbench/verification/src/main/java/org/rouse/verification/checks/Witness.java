@@ -11,6 +11,7 @@ import org.rouse.tuples.Pattern;
 import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.CommittedPart;
+import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Life;
 import org.rouse.verification.history.Spans;
@@ -82,10 +83,23 @@ record Witness(long fromUs, long votedUs) {
                 .orElse(-Spans.FOREVER_US);
     }
 
+    /** A sensor that boots samples its room again. With a deadband, that may be the first time that it takes the value for a reading. */
+    private static long readAgainUs(DeviceHistory device, DeviceLine publish) {
+        if (!device.interrupted() || publish.row() == 0) {
+            return -Spans.FOREVER_US;
+        }
+        return device.samples(DeviceHistory.point(publish.tuple())).stream()
+                .filter(sample -> sample.row() == publish.row() && sample.atUs() <= publish.atUs())
+                .mapToLong(DeviceLine::atUs)
+                .max()
+                .orElse(-Spans.FOREVER_US);
+    }
+
     private static long cameUs(History history, BagHistory bag, RecordedOp op) {
         if (bag.isSensed(op)) {
-            DeviceLine read = requireNonNull(bag.device()).published(op.id());
-            return read == null ? -Spans.FOREVER_US : history.takenUs(read);
+            DeviceHistory device = requireNonNull(bag.device());
+            DeviceLine read = device.published(op.id());
+            return read == null ? -Spans.FOREVER_US : Math.max(history.takenUs(read), readAgainUs(device, read));
         }
         Life life = bag.life(op);
         return life == null || life.putter() == null

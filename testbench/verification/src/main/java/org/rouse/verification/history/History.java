@@ -54,6 +54,7 @@ public final class History {
     private final Map<String, List<Commit>> firings = new HashMap<>();
     private final Map<String, List<Attempt>> failures = new HashMap<>();
     private final Map<String, RecordLine.StaleVote> staleVotes = new HashMap<>();
+    private final Map<String, Long> proposalsUs = new HashMap<>();
     private final Map<String, Rule> rules = new HashMap<>();
     private final Set<String> keysAcrossSites = new HashSet<>();
     private final Map<String, DeviceHistory> devices = new LinkedHashMap<>();
@@ -79,6 +80,7 @@ public final class History {
             ofTheSite(devices.get(line.device()), line.device()).lines().add(line);
         }
         record.extras(RecordLine.StaleVote.class).forEach(report -> staleVotes.putIfAbsent(report.txn(), report));
+        record.extras(RecordLine.Proposed.class).forEach(line -> proposalsUs.putIfAbsent(line.txn(), line.atUs()));
         Map<String, String> homes = new HashMap<>();
         for (Attempt attempt : record.transactions()) {
             if (attempts.putIfAbsent(attempt.txn(), attempt) != null) {
@@ -123,6 +125,20 @@ public final class History {
     /** The cluster's first report that this commit's votes grew too old in the log. */
     public RecordLine.@Nullable StaleVote staleVote(Commit commit) {
         return staleVotes.get(commit.attempt().txn());
+    }
+
+    /**
+     * When the leader decided on the commit. A simulation records that by its true clock. Real processes have none, so there it is the
+     * commit's own time, less any wait that the cluster reported.
+     */
+    public long proposedUs(Commit commit) {
+        if (isSimulated()) {
+            return Math.min(
+                    commit.decidedUs(),
+                    proposalsUs.getOrDefault(commit.attempt().txn(), Spans.FOREVER_US));
+        }
+        RecordLine.StaleVote report = staleVote(commit);
+        return report == null ? commit.decidedUs() : Math.max(commit.begunUs(), commit.decidedUs() - report.waitedUs());
     }
 
     /** How far apart two processes may have timed the same moment. */

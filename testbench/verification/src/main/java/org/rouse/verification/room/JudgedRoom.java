@@ -127,20 +127,14 @@ public final class JudgedRoom {
         });
     }
 
-    /** A bag shows another building's commit only once its shard has heard of it, which a fault can put off. */
+    /** A bag shows another building's commit only once its shard has heard of it, which a fault can put off. Its own leader's rules see one from its proposal on. */
     private Step step(BagHistory bag, Commit commit, Step previous) {
         boolean atHome = commit.home().equals(Names.building(bag.name()));
-        long atUs = atHome ? Math.max(previous.atUs(), proposedUs(commit)) : commit.decidedUs();
+        long atUs = atHome ? Math.max(previous.atUs(), history.proposedUs(commit)) : commit.decidedUs();
         long lateUs = atHome ? 0 : slowFeeds.firstGapUs(atUs, Times.SECOND_US) - atUs;
         long blurUs = Times.SECOND_US / 2 + history.slackUs() + Math.min(lateUs, history.endUs());
         return new Step(
                 atUs, after(bag, commit.index()), commit.home(), blurUs, commit.decidedUs() + lateUs, commit.attempt());
-    }
-
-    /** A leader's rules see a commit from its proposal on. The record tells that from the decision only where a stale vote was reported. */
-    private long proposedUs(Commit commit) {
-        RecordLine.StaleVote report = history.staleVote(commit);
-        return report == null ? commit.decidedUs() : Math.max(commit.begunUs(), commit.decidedUs() - report.waitedUs());
     }
 
     private static List<Tuple> after(BagHistory bag, int commit) {
