@@ -165,6 +165,7 @@ A part may state its clock's offset and uncertainty. To check a run on several m
 | `then-order` | What stands after `then` was voted on, and is carried out once, soon after the earlier stages are applied and never before; or a later commit superseded it when it might, and that is recorded. A put for another site arrives once and in order, within 30 s of the lines allowing it. |
 | `whole-stages` | No part of a stage, in any bag or building, goes ahead while a hold or an interlock stops one of its commands. Nothing below `safety` supersedes a `safety` stage. A stage follows a superseded command only once the same value is applied, or its alarm is acknowledged. |
 | `whole-in-the-plant` | Once a device has applied its part, and as each timed hold then ends, no earlier commit's hold keeps a commanded output at another value, unless the commit changes nothing else or the line says `under holds`. A `safety` `put` leaves no lower hold, and nothing else ends one unasked. |
+| `held-reads` | No `rd` or `none` of an actuator was met while a hold surely kept the output at a value against it, unless the line says `under holds`. For `once-a-match` such a hold ends a match, and `no-match-forgotten` waits for it. |
 | `safety-stands` | Nothing below `safety` that was requested, or whose match truly began, before a `safety` `put` gives its output another value. What a hold had kept waiting does not go ahead after a `safety` `hold` either. No rule is superseded without a `safety` command. |
 | `priority-array` | An output stands at its highest hold, or else at its base value. Only a `release` or its time ends a hold, though a boot or a wipe ends one of a minute or less. A snapshot has the other holds. |
 | `true-aggregates` | Each value of an aggregate can be made of its devices' logged readings, and none stands for 30 s once it cannot. |
