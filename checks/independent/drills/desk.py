@@ -77,6 +77,11 @@ class Desk:
         wait_until(f"the parts of {lines}", lambda: not {"pending", "overdue"} & set(self.parts(answer)), PATIENCE_S)
         return self.again(answer)
 
+    def resets(self, *devices, api=None):
+        """The first lines of a request that may move these devices, whatever has latched them."""
+        rows = self.ask("GET", "/v1/latches?limit=1000", api=api)[1]["rows"] if self.cluster.latches else []
+        return [f"resets {txn}" for txn in sorted({row["txn"] for row in rows if row["device"] in devices})]
+
     def tuples(self, bag, pattern=None):
         return [entry["tuple"] for entry in self.must("GET", f"/v1/bags/{bag}?{urlencode({'pattern': pattern} if pattern else {})}")["entries"]]
 

@@ -26,11 +26,19 @@ def _standing(desk):
     return [desk.annex.positions(device)[-1] for device in (DAMPER, FAN)]
 
 
+def _clear(desk, base):
+    """Leaves both outputs at the value, with no hold and no latch."""
+    other = desk.record.stamp() if desk.cluster.latches else base
+    safe = desk.carry_out(_put(DAMPER, other), _put(FAN, other), priority="safety")
+    if desk.cluster.latches:
+        desk.carry_out(f"resets {safe['txn']}", _put(DAMPER, base), _put(FAN, base))
+
+
 def hold_in_the_way(desk):
     """A person holds the fan, and clients then command it: with the damper, alone, and for `safety`."""
     base, held, masked, lone, under, safe = (desk.record.stamp() for _ in range(6))
     owner = f"client:h{held}"
-    desk.carry_out(_put(DAMPER, base), _put(FAN, base), priority="safety")
+    _clear(desk, base)
     desk.carry_out(_hold(FAN, held, f" as {owner}"), priority="manual")
     for what, lines in {
         "a damper first": [_put(DAMPER, masked), _put(FAN, masked)],
@@ -73,7 +81,7 @@ def rule_under_a_hold(desk):
     """A safety fault: a rule opens a damper and starts a fan that somebody holds."""
     base, held, purge, vent = (desk.record.stamp() for _ in range(4))
     owner, release = f"client:h{held}", f'release {FAN} ("position") as client:h{held}'
-    desk.carry_out(_put(DAMPER, base), _put(FAN, base), priority="safety")
+    _clear(desk, base)
     desk.carry_out(_hold(FAN, held, f" as {owner}"), priority="manual")
     desk.commit(f'put x/desk ("purge", {purge})')
     for building in "yx":
@@ -107,7 +115,7 @@ def safety_stands(desk):
     """A rule and a request wait for a person's hold, which a `safety` `put` then ends. The second time the leaders change first."""
     for buildings in ("", "yx"):
         base, held, purge, lesser, safe = (desk.record.stamp() for _ in range(5))
-        desk.carry_out(_put(DAMPER, base), _put(FAN, base), priority="safety")
+        _clear(desk, base)
         desk.carry_out(_hold(FAN, held, f" as client:h{held}"), priority="manual")
         desk.commit(f'put x/desk ("purge", {purge})')
         time.sleep(STILL_S)
@@ -116,13 +124,39 @@ def safety_stands(desk):
         with ThreadPoolExecutor(1) as pool, desk.cluster.api(PATIENCE_S) as api:
             waiting = pool.submit(desk.send, desk.request(_put(DAMPER, lesser), _put(FAN, lesser), deadline_ms=20_000), api)
             time.sleep(STILL_S)
-            desk.carry_out(_put(FAN, safe), priority="safety")
+            latch = desk.carry_out(_put(FAN, safe), priority="safety")["txn"]
             desk.expect("safety-stands", "the request that waited", waiting.result()["end"], "aborted:nok", "aborted:failover")
         for building in buildings:
             desk.fail_over(building)
         time.sleep(RETRY_S + STILL_S)
         desk.expect("safety-stands", f"the outputs, after failovers of `{buildings}`", _standing(desk), [base, safe])
+        desk.expect_within(BOUND_S, "safety-stands", "the alarm `latched`", lambda: desk.alarms("latched"), [FAN])
+        desk.commit(f"resets {latch}", _put(FAN, lesser), priority="manual")
+        desk.expect_within(BOUND_S, "safety-stands", "the outputs after a reset", lambda: _standing(desk), [purge, purge])
+        desk.expect_within(BOUND_S, "safety-stands", "`latched` after a reset", lambda: desk.alarms("latched"), [])
         desk.commit('get x/desk ("purge", _)')
+
+
+def two_sources(desk):
+    """A rule and a person latch the same value. It stays until one command names both, through failovers and a put of that value."""
+    base, safe, lesser = (desk.record.stamp() for _ in range(3))
+    _clear(desk, base)
+    older, by_hand = (desk.carry_out(_put(FAN, safe), priority="safety")["txn"] for _ in range(2))
+    desk.commit(f'put x/desk ("vent", {safe})')
+    desk.expect_within(BOUND_S, "safety-stands", "the rule's put", lambda: _standing(desk), [safe, safe])
+    desk.commit('get x/desk ("vent", _)')
+    (by_rule,) = (line.split()[1] for line in desk.resets(DAMPER))
+    desk.carry_out(f"resets {by_hand}, {by_rule}", _put(FAN, safe))
+    for building in "yx":
+        desk.fail_over(building)
+    for names, left in (([], [by_hand, by_rule]), ([by_rule], [by_hand]), ([by_hand], [by_rule]), ([older, by_rule], [by_hand])):
+        for line in (_put(FAN, lesser), _hold(FAN, lesser), _put(FAN, lesser) + " under holds"):
+            answer = desk.run(*(f"resets {name}" for name in names), line, priority="manual")
+            got = [answer["end"], sorted(answer.get("latched_by") or ())]
+            desk.expect("safety-stands", f"`{line}` that names {names}", got, ["aborted:nok", sorted(left)])
+    desk.expect("safety-stands", "the outputs after those", _standing(desk), [safe, safe])
+    desk.carry_out(f"resets {by_hand}, {by_rule}", _put(FAN, lesser))
+    desk.expect("safety-stands", "the fan's latches and the outputs, once both are named", [desk.resets(FAN), _standing(desk)], [[], [safe, lesser]])
 
 
 def holds_together(desk):
@@ -203,4 +237,4 @@ def _commit_without_the_pump(desk, pool, lines, off_s):
 
 
 UNDER_FIRE = (hold_in_the_way, holds_together)
-DRILLS = (rule_under_a_hold, safety_stands, late_pump)
+DRILLS = (rule_under_a_hold, safety_stands, two_sources, late_pump)

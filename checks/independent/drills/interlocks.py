@@ -33,8 +33,9 @@ class _Plant:
     def __init__(self, desk, name):
         self._desk, self.name, self.requests, self.exempt = desk, name, [], []
 
-    def ask(self, script, call, **fields):
-        lines, values = [], []
+    def ask(self, script, call, api=None, **fields):
+        """It names whatever latches there are, so that only the interlock stands in its way."""
+        lines, values = self._desk.resets(f"{self.name}/pump", f"{self.name}/valve", api=api), []
         for line in script.split("; "):
             if match := re.fullmatch(r"(\w+) (pump|valve)(?: (\S+))?(.*)", line):
                 verb, output, value, more = match.groups()
@@ -104,7 +105,7 @@ def interlock_race(desk):
                 script = chance.choice(RACES).format(ms=chance.choice((100, 400, 1500)))
                 priority = chance.choice(PRIORITIES if script.startswith("put") else ("manual",))
                 fields = {"priority": priority, "deadline_ms": chance.choice((300, 1000, 3000))}
-                plant.ask(script, lambda *lines: desk.send(desk.request(*lines, **fields), api))
+                plant.ask(script, lambda *lines: desk.send(desk.request(*lines, **fields), api), api)
                 time.sleep(chance.uniform(0, 0.1))
 
     with _plant(desk) as first, _plant(desk, PLANTS[1]) as second, ThreadPoolExecutor(2 * RACERS) as pool:

@@ -8,7 +8,6 @@ class Backlog:
         self._entries, self._seen = entries, 0
         self._locks = Counter()
         self._events, self._readings, self._fired = defaultdict(set), {}, set()
-        self._rules, self._superseded, self._superseded_readings = {}, defaultdict(set), set()
 
     @property
     def firings(self):
@@ -23,17 +22,7 @@ class Backlog:
                 self._follow(entry["device"], entry["event"], entry["tuple"])
             elif entry["kind"] in ("outcome", "recalled") and entry["body"].get("rule") and entry["body"]["ops"]:
                 self._fired.add(entry["body"]["ops"][0]["tuple"][-1])
-            elif entry["kind"] in ("outcome", "recalled") and entry["body"].get("rule") in self._rules:
-                self._follow_abort(entry["body"])
-            elif entry["kind"] == "site":
-                self._rules = entry["rules"]
         return bool(fresh)
-
-    def _follow_abort(self, body):
-        if body["reason"] == "superseded":
-            sensor = self._rules[body["rule"]][0].split()[1]
-            self._superseded[sensor].add(body["txn"])
-            self._superseded_readings.add(self._readings.get(sensor))
 
     def _follow(self, device, event, pair):
         if event in ("lock", "offer"):
@@ -52,7 +41,7 @@ class Backlog:
         return not +self._locks
 
     def unfinished(self):
-        """Locked devices, and the values of matches that have yet to fire or be superseded."""
-        events = [value for device, own in self._events.items() for value in sorted(own - self._fired)[len(self._superseded[device]) :]]
-        readings = {value for value in self._readings.values() if value > 1000} - self._fired - self._superseded_readings
+        """Locked devices, and the values of matches that have yet to fire."""
+        events = [value for own in self._events.values() for value in sorted(own - self._fired)]
+        readings = {value for value in self._readings.values() if value > 1000} - self._fired
         return [*+self._locks, *events, *readings]

@@ -11,7 +11,7 @@ LINGER_S = 1
 KNOCK_S = 1  # A knock expires after this, and its rule has as long to decide.
 OPENINGS = {
     "pace": f"at most every {PACE_S}s\nwhen", "linger": f"when for {LINGER_S}s", "answer": f"deadline {KNOCK_S}s\nwhen",
-    "smoke": "priority safety\nwhen",
+    "smoke": "priority safety\nwhen", "shut": "priority safety\nwhen",
 }
 
 # device: (wake period in seconds, has a wake-up receiver, [(point, role, max, initial)])
@@ -36,6 +36,7 @@ PLANT = {
     "boost": (2, True, [("speed", "held long", "", 0)]),
     "sun": DEVICES["co2"], "shade-1": DEVICES["fan"], "shade-2": DEVICES["fan"], "shade-3": DEVICES["vent"],
     "sky": DEVICES["co2"], "lamp-1": DEVICES["fan"], "lamp-2": DEVICES["fan"], "lamp-3": DEVICES["vent"],
+    "leak": DEVICES["button"], "clear": DEVICES["button"], "demand": DEVICES["button"], "gas": DEVICES["fan"],
 }
 
 
@@ -47,8 +48,8 @@ class Room:
 
 
 class Campus:
-    def __init__(self, buildings, cells, rooms_a_cell, annex=None):
-        self.annex = annex
+    def __init__(self, buildings, cells, rooms_a_cell, annex=None, rules_reset=True):
+        self.annex, self._rules_reset = annex, rules_reset
         self.buildings = [f"b{n + 1:02}" for n in range(buildings)]
         homes = [cell * buildings // cells for cell in range(cells)]
         self.gateways = [f"{self.buildings[home]}/c{cell:03}/gw" for cell, home in enumerate(homes)]
@@ -102,8 +103,17 @@ class Campus:
         for n, plant in enumerate(self.plants):
             rules.update(_plant_rules(plant.name, edition))
             rules.update(_stile_rules(plant.name, f"{self.buildings[n - 1]}/census", f"{self.buildings[0]}/leavers"))
+            rules.update(_gas_rules(plant.name))
             rules.update(_sending_rules(plant.name, self.plants[n - 1].name, self.plants[n - 2].name))
         return rules
+
+    def _resets(self):
+        """What each rule says that it resets. `supply` names another plant's rule, so its own plant's latch must stop it."""
+        resets = {}
+        for n, plant in enumerate(self.plants if self._rules_reset else ()):
+            resets[f"reopen:{plant.name}"] = [f"shut:{plant.name}" if n % 2 else "shut"]
+            resets[f"supply:{plant.name}"] = [f"shut:{self.plants[n - 1].name}"]
+        return resets
 
     def _devices(self):
         for zones, kinds in ((self.rooms, DEVICES), (self.plants, PLANT)):
@@ -136,12 +146,13 @@ class Campus:
                 role = "actuator" if role.startswith("held") else role
                 expires_s = {"press": "never", "knock": KNOCK_S}.get(point, "")
                 points.append((name, point, role, "number", "", most, initial, expires_s))
-        text = []
+        text, resets = [], self._resets()
         for bag, tuples in self.store_bags.items():
             holds = ", ".join(f'("{name}", {value})' for name, value in tuples)
             text.append(f"bag {bag} holds {holds}" if holds else f"bag {bag}")
         for name, (when, *do) in self._rules(edition).items():
-            text += [f"rule {name}", OPENINGS.get(name.partition(":")[0], "when"), when, "do", *do, "end"]
+            text += [f"rule {name}", *(f"resets {other}" for other in resets.get(name, ()))]
+            text += [OPENINGS.get(name.partition(":")[0], "when"), when, "do", *do, "end"]
         tables = {
             "gateways.csv": _rows("gateway,backup", gateways),
             "devices.csv": _rows("device,gateway,wake_period_s,on_demand", devices),
@@ -169,7 +180,7 @@ class Campus:
         return {
             "initial": initial, "devices": devices, "rules": self._rules("?edition"), "token_unit": TOKEN_UNIT,
             "every_s": {"pace": PACE_S}, "for_s": {"linger": LINGER_S}, "taken_within_s": {"knock": 2 * KNOCK_S},
-            "priorities": {"smoke": "safety"}, "senders": ["follow", "shade", "dim"],
+            "priorities": {"smoke": "safety", "shut": "safety"}, "senders": ["follow", "shade", "dim"], "resets": self._resets(),
         }
 
 
@@ -192,6 +203,14 @@ def _plant_rules(plant, edition):
         f"linger:{plant}": [f'rd {plant}/damp ("ppm", ?id > 1000)', receipt],
         f"smoke:{plant}": [f'rd {plant}/smoke ("ppm", ?id > 1000)', receipt],
         f"follow:{plant}": [f'rd {plant}/light ("ppm", ?id > 1000)', f'put {plant}/blind ("position", ?id)'],
+    }
+
+
+def _gas_rules(plant):
+    """The first is `safety`, and latches the valve against the others."""
+    return {
+        f"{rule}:{plant}": [f'get {plant}/{button} ("press", ?id)', f'put {plant}/gas ("position", ?id)']
+        for rule, button in (("shut", "leak"), ("reopen", "clear"), ("supply", "demand"))
     }
 
 

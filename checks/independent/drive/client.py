@@ -2,10 +2,12 @@
 
 import bisect
 import time
+from collections import defaultdict
 
 from .workload import Workload
 
 PATIENCE_S = 120
+MOST_TRIES = 4
 KEY_LIFE_S = 600  # After that a key may be forgotten, and sending it again would rightly run it again.
 
 
@@ -13,7 +15,7 @@ class Client:
     def __init__(self, api, device_logs, random, record):
         self._api, self._device_logs, self._random, self._record = api, device_logs, random, record
         self._node = random.randrange(api.size)
-        self._finished, self._first_sent = [], {}
+        self._finished, self._first_sent, self._told = [], {}, defaultdict(list)
 
     def work(self, campus, cluster, think_s, stop):
         workload = Workload(campus, self._random, cluster)
@@ -21,9 +23,7 @@ class Client:
             draw = self._random.random()
             kept = self._with_living_keys()
             if draw < 0.7 or not kept:
-                stamp = self._record.stamp()
-                why = f"order {stamp}" if stamp % 2 and cluster.guards_holds else None  # Reasons came with the same version.
-                self.transact(stamp, *workload.next(stamp), why)
+                self._order(workload, cluster)
             elif draw < 0.8:
                 self.read(workload.bag_to_read(), patience_s=0)
             elif draw < 0.88:
@@ -32,6 +32,21 @@ class Client:
                 self._post(self._random.choice(kept))
             else:
                 self._reuse_key(self._random.choice(kept), campus)
+
+    def _order(self, workload, cluster):
+        """If a latch refuses it, the client gives up, or asks again: with the ids that it was told, or first with older ones."""
+        make, names = workload.next, []
+        for _ in range(MOST_TRIES):
+            stamp = self._record.stamp()
+            why = f"order {stamp}" if stamp % 2 and cluster.guards_holds else None  # Reasons came with the same version.
+            shape, lines, *terms = make(stamp)
+            answer = self.transact(stamp, shape, [f"resets {', '.join(names)}"] * bool(names) + lines, *terms, why)
+            told, draw = answer.get("latched_by"), self._random.random()
+            if not told or draw < 0.15:
+                return
+            stale = [name for name in self._told[answer["bag"]] if name not in told][-2:]
+            self._told[answer["bag"]] = stale + told
+            make, names = workload.again, stale if stale and draw < 0.4 else names + told
 
     def _with_living_keys(self):
         oldest = time.time() - KEY_LIFE_S
@@ -105,4 +120,4 @@ class Client:
 
 
 def _home(request):
-    return request["lines"].split()[1].split("/")[0]
+    return next(word for word in request["lines"].split() if "/" in word).split("/")[0]

@@ -30,7 +30,7 @@ class Cluster:
         self._campus, self._folder, self._record, self._program = campus, folder, record, program
         self.credentials = folder / "credentials"
         self.token, self.clocks = None, clocks
-        self.guards_holds = False
+        self.guards_holds = self.latches = False
         (folder / "logs").mkdir()
         self._processes = max(2, len(campus.gateways) // CELLS_A_PROCESS)
         self._gateway_processes = max(2, len(campus.gateways) // gateways_a_process)
@@ -175,15 +175,18 @@ class Cluster:
                 if node.is_serving:
                     code, body = api.call(n, "GET", "/v1/status")
                     if code == 200:
-                        self._note_hold_guard(body)
+                        self._note_guards(body)
                         return body
         return None
 
-    def _note_hold_guard(self, status):
-        """Transactions wait for holds, and may say `under holds`, from cluster version 4."""
+    def _note_guards(self, status):
+        """Transactions wait for holds, and may say `under holds`, from cluster version 4. From 6 they may say `resets`."""
         if not self.guards_holds and status.get("cluster_version", 0) >= 4:
             self.guards_holds = True
             self._record.note("hold-guard")
+        if not self.latches and status.get("cluster_version", 0) >= 6:
+            self.latches = True
+            self._record.note("latch-guard")
 
     def is_safe_to_restart(self, coordinator):
         rows = (self.status() or {}).get("coordinators", [])

@@ -32,6 +32,7 @@ class Stock:
             tuples = row["tuples"] if len(row["tuples"]) < LISTED_TUPLES else client.read(row["name"])
             self._device_bags[row["name"]] = tuples
             self._record.note("final", sent=sent, bag=row["name"], tuples=tuples)
+        self._record.note("latches", building=building, rows=list(_rows(client, "/v1/latches", building)))
         self.listed.add(building)
 
     def probe(self, client, zones):
@@ -82,16 +83,20 @@ def _history(client, building, **query):
 
 
 def _devices(client, building):
+    return _rows(client, "/v1/devices", building)
+
+
+def _rows(client, path, building):
     after, misses = {}, 0
     while misses < 20:
-        page = must_get(client, "/v1/devices", building=building, limit=1000, **after)
+        page = must_get(client, path, building=building, limit=1000, **after)
         misses += bool(page["missing"])
         if not page["missing"]:
             yield from page["rows"]
             if not page["more"]:
                 return
             after = {"after": page["rows"][-1]["name"]}
-    raise Stuck(f"the devices of {building} stayed missing from their list")
+    raise Stuck(f"{building} stayed missing from {path}")
 
 
 def must_get(client, path, **query):

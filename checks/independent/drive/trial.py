@@ -24,8 +24,9 @@ from .node import Stuck, wait_until
 from .ordeals import MEMBERS, Ordeals
 from .stock import Stock
 from .upkeep import Upkeep
+from .warden import reset_latches
 from .watchers import DeviceLogs, follow_outcomes
-from .workload import crowd, drift, flicker, hold_long, stir
+from .workload import crowd, drift, flicker, hold_long, leak, stir
 
 BETWEEN_ORDEALS_S = 3
 DEAD_FOR_GOOD_S = 3
@@ -44,7 +45,7 @@ class Trial:
     def __init__(self, options, folder, record, say):
         self._options, self._record, self._say = options, record, say
         annex = Annex(has_interlocks=not options.upgrade_from) if options.drills else None
-        self._campus = Campus(options.buildings, options.cells, options.rooms, annex)
+        self._campus = Campus(options.buildings, options.cells, options.rooms, annex, rules_reset=not options.upgrade_from)
         self._cluster = Cluster(
             self._campus, options.coordinators, folder, record, options.upgrade_from or ROUSE, options.gateways_a_process,
             range(*options.ports), Clocks(folder, record, say) if options.clocks else None,
@@ -53,7 +54,7 @@ class Trial:
         self._faults = Faults(self._campus, self._cluster, self._device_logs, record, say)
         self._ordeals = Ordeals(self._faults, self._cluster, record, options.lasting_seconds)
         self._backlog = Backlog(record.entries)
-        self._stop_faults, self._stop_load, self._stop_attending, self._stop_watching = (threading.Event() for _ in range(4))
+        self._stop_faults, self._stop_load, self._stop_resetting, self._stop_attending, self._stop_watching = (threading.Event() for _ in range(5))
 
     def run(self):
         self._record.note("site", **self._campus.describe())
@@ -62,7 +63,7 @@ class Trial:
         except Stuck as error:
             self._record.note("trouble", what=str(error))
         finally:
-            for stop in (self._stop_faults, self._stop_load, self._stop_attending, self._stop_watching):
+            for stop in (self._stop_faults, self._stop_load, self._stop_resetting, self._stop_attending, self._stop_watching):
                 stop.set()
             self._cluster.close()
             self._device_logs.close()
@@ -74,6 +75,7 @@ class Trial:
         self._spawn(processor.follow, self._record, self._stop_load)
         self._watch_outcomes()
         self._spawn(attend, self._cluster, self._campus.buildings, self._record, self._stop_attending)
+        warden = self._spawn(reset_latches, self._cluster, self._client, self._campus.buildings, self._record, self._stop_resetting)
         self._say("every device has joined")
         clients = [self._client(f"client {n}") for n in range(self._options.clients)]
         upkeep = Upkeep(self._cluster.api(UPKEEP_SILENCE_S), self._client("upkeep"), self._campus, self._record, self._say)
@@ -109,6 +111,8 @@ class Trial:
         self._record.note("load", start=load_began, firings_a_second=self._options.firings)
         self._finish(self._stop_load, load)
         self._say("settling")
+        self._settle()
+        self._finish(self._stop_resetting, [warden])
         self._settle()
         self._record.note("load ended")
         self._cluster.note_spare()
@@ -159,7 +163,7 @@ class Trial:
                 stir, zones, sensors, rate, self._options.ramp, self._cluster, self._random(zones[0].name),
                 self._record, self._stop_load,
             ))
-        for job in (crowd, flicker):
+        for job in (crowd, flicker, leak):
             load.append(self._spawn(job, campus.plants, self._cluster, self._random(job.__name__), self._record, self._stop_load))
         for plant, kind in itertools.product(campus.plants, ("sun", "sky")):
             chance = self._random(f"{plant.name}/{kind}")

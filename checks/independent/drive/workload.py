@@ -1,6 +1,7 @@
 """What clients ask for, and what happens in the rooms."""
 
 import time
+from random import Random
 
 from .campus import TOKEN_UNIT, VALVE_MAX
 
@@ -12,6 +13,8 @@ FLICKER_EVERY_S = 5  # For each sensor.
 DRIFT_STEPS = 6
 DRIFT_GAPS_S = ((0.005, 0.08), (0.005, 0.08), (0.2, 0.8))  # The slow drift outlasts the age that a vote may reach.
 DRIFT_REST_S = (4, 8)
+LEAK_GAPS_S = (0.01, 0.4)
+LEAK_EVERY_S = 2  # For each plant, besides the gaps.
 CROWD_SIZES = (2, 8)
 CROWD_GAPS_S = (0.01, 0.06)
 CROWD_EVERY_S = 6  # For each stile. Its 64 places must outlast an outage.
@@ -20,9 +23,11 @@ CROWD_EVERY_S = 6  # For each stile. Its 64 places must outlast an outage.
 class Workload:
     def __init__(self, campus, random, cluster):
         self._campus, self._random, self._cluster = campus, random, cluster
+        self._last_draw = None
 
     def next(self, stamp):
         """Returns the kind of a transaction, its lines, its deadline and its priority."""
+        self._last_draw = self._random.getstate()
         make, _, deadline_ms = self._random.choices(self._KINDS, [weight for _, weight, _ in self._KINDS])[0]
         lines = make(self, stamp)
         priority = self._random.choice(["normal", "normal", "comfort"])
@@ -33,6 +38,12 @@ class Workload:
         if self._random.random() < 0.05:
             return "hurried", lines, self._random.randint(5, 150), priority  # The deadline races the decision.
         return make.__name__, lines, deadline_ms, priority
+
+    def again(self, stamp):
+        """The last transaction once more, with new values."""
+        chance = Random()
+        chance.setstate(self._last_draw)
+        return Workload(self._campus, chance, self._cluster).next(stamp)
 
     def bag_to_read(self):
         return self._random.choice([*self._counters(1), *self._pools(1), *self._actuators(1)])
@@ -85,7 +96,14 @@ class Workload:
         return [first, *(line for other in others for line in ("then", other))]
 
     def override(self, stamp):
-        """It does not wait for a command that stands after `then`, but supersedes it."""
+        """It does not wait for a command that stands after `then`, but supersedes it. It latches its output.
+
+        Until the cluster has latches that can be reset, it keeps to the valves, which no rule commands.
+        """
+        if not self._cluster.latches:
+            return [f'put {self._rooms(1)[0]}/valve ("position", {stamp})']
+        if self._random.random() < 0.15:
+            return [f'put {self._random.choice(self._campus.plants).name}/gas ("position", {stamp})']
         return self.command(stamp)[:1]
 
     def hold(self, stamp):
@@ -191,6 +209,18 @@ def crowd(plants, cluster, random, record, stop):
                 sense(plant, kind, "press", record.stamp(), cluster, record)
                 time.sleep(random.uniform(*CROWD_GAPS_S))
             if stop.wait(max(0, ends - time.monotonic())):
+                return
+
+
+def leak(plants, cluster, random, record, stop):
+    """Shuts each gas valve in turn, and then asks for gas: with the button whose rule resets the latch, with the other, or with both."""
+    while True:
+        for plant in random.sample(plants, len(plants)):
+            buttons = random.choice([["clear"], ["clear"], ["demand"], ["demand", "clear"]])
+            for kind in ["leak", *buttons] if cluster.latches else buttons:
+                sense(plant, kind, "press", record.stamp(), cluster, record)
+                time.sleep(random.uniform(*LEAK_GAPS_S))
+            if stop.wait(LEAK_EVERY_S / len(plants)):
                 return
 
 

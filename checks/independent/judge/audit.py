@@ -33,8 +33,7 @@ def _name(history, record):
 
 def _due(history):
     """When each thing that the audit must have was first told, by its name."""
-    is_upgraded = history.all("upgrade") or history.all("cluster version")
-    began = history.guarded + VERSION_SPREADS_S if is_upgraded else -math.inf
+    began = history.guarded + VERSION_SPREADS_S if history.is_upgraded else -math.inf
     due = {edit["why"]: edit["t"] for edit in history.all("edit") if edit["why"] and edit["sent"] > began}
     for key, request in history.requests.items():
         reports = history.reports_by_key.get(key)

@@ -43,6 +43,7 @@ class Commit:
     later: list = field(default_factory=list)  # (stage, op, item) for the lines after `then`.
     preempted: list = field(default_factory=list)  # (priority, owner) for each hold that it says its `safety` put has ended.
     unheard: list = None  # The devices that it names, if it says that it may be a repeat.
+    resets: set = field(default_factory=set)  # The commits that a request names.
 
     def items(self, *verbs):
         return [item for op, item in self.ops if op in verbs]
@@ -62,6 +63,8 @@ class History:
         self.end = max(entry["t"] for entry in entries)
         self.upgraded = min((entry["t"] for entry in self.all("upgrade")), default=-math.inf)  # Until then 0.1.0 ran.
         self.guarded = min((entry["t"] for entry in self.all("hold-guard")), default=math.inf)  # Cluster version 4.
+        self.latching = min((entry["t"] for entry in self.all("latch-guard")), default=math.inf)  # Cluster version 6.
+        self.is_upgraded = bool(self.all("upgrade") or self.all("cluster version"))
         self.initial = {tuple(item) for item in self.site["initial"]}
         self.requests = {entry["key"]: entry for entry in self.all("request")}
         self.guest_requests = {entry["key"]: entry for entry in self.all("guest") if "key" in entry}
@@ -118,7 +121,13 @@ class History:
         later = [op for op in staged if op[0]]
         ended = [(op["priority"], op["owner"]) for op in body["ops"] if op.get("preempts")]
         unheard = body.get("unheard", []) if body.get("may_be_repeat") else None
-        return Commit(body["txn"], lines, ops, start, decided, known, key, rule, body.get("follows"), priority, later, ended, unheard)
+        names, lines = self.names_in(lines), [line for line in lines if not line.startswith("resets ")]
+        return Commit(body["txn"], lines, ops, start, decided, known, key, rule, body.get("follows"), priority, later, ended, unheard, names)
+
+    @staticmethod
+    def names_in(lines):
+        """The commits that a request's lines say that it resets."""
+        return {name for line in lines if line.startswith("resets ") for name in line.removeprefix("resets ").split(", ")}
 
     def all(self, kind):
         return self._kinds[kind]
@@ -126,7 +135,7 @@ class History:
     def are_same_ops(self, ops, others):
         """Before 0.4.0 no coordinator showed the terms of a hold, so across an upgrade one side may lack them."""
         terms = ("priority", "owner", "for_ms")
-        if (self.all("upgrade") or self.all("cluster version")) and not all(any("priority" in op for op in side) for side in (ops, others)):
+        if self.is_upgraded and not all(any("priority" in op for op in side) for side in (ops, others)):
             ops, others = ([{name: value for name, value in op.items() if name not in terms} for op in side] for side in (ops, others))
         return ops == others
 

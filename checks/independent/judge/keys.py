@@ -4,7 +4,6 @@ import math
 from collections import Counter
 
 from .history import moment
-from .superseded import supersessions
 
 REASONS = {
     "committed": {None},
@@ -26,7 +25,7 @@ def _is_remembered(history, answer):
 
 
 def explicit_result(history):
-    """Each key gets an outcome with a documented reason, within 30 s of its deadline. Only a newer `safety` put supersedes a firing."""
+    """Each key gets an outcome with a documented reason, within 30 s of its deadline. Only a later stage can be superseded."""
     for key, request in history.requests.items():
         answers = [report for report in history.reports_by_key[key] if report["kind"] == "answer"]
         if not answers:
@@ -35,8 +34,7 @@ def explicit_result(history):
             yield f"{key} waited {answers[0]['t'] - request['t']:.1f} s for its outcome"
     for report in history.reports:
         body = report["body"]
-        may_be_superseded = body.get("follows") or body["txn"] in supersessions(history).rightful
-        is_superseded = may_be_superseded and (body["outcome"], body["reason"]) == ("aborted", "superseded")
+        is_superseded = body.get("follows") and (body["outcome"], body["reason"]) == ("aborted", "superseded")
         is_missed = body.get("rule") and (body["outcome"], body["reason"]) == ("aborted", "missed")
         is_known = is_superseded or is_missed or body["reason"] in REASONS.get(body["outcome"], ())
         if not is_known or body["outcome"] != "committed" and body["ops"]:

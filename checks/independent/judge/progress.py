@@ -2,8 +2,10 @@
 
 from collections import Counter
 
-# Nothing in the bags can make these fail, but for a `consult` whose sensor changes under it.
-UNCONDITIONAL = {"count", "device_count", "command", "audit", "staged", "override", "hold", "consult"}
+from .latches import is_latched
+
+# Nothing in the bags can make these fail, but for a `consult` whose sensor changes under it, and a latch.
+UNCONDITIONAL = {"count", "device_count", "command", "audit", "staged", "override", "hold", "consult", "reset"}
 MAY_NEVER_COMMIT = {"doomed", "hurried", "shut_out"}
 OUTRUN_WITHIN_S = 1  # A read that takes longer loses its reading by its own slowness.
 LONG_OUTAGE_S = 75  # Devices that are off for so long sense nothing, however large the machine.
@@ -14,6 +16,8 @@ def enough_commits(history):
     committed = {commit.key for commit in history.commits}
     asked, served, consults = Counter(), Counter(), []
     for key, request in history.requests.items():
+        if any(is_latched(report["body"]) for report in history.reports_by_key.get(key, ())):
+            continue  # `latches-are-true` judges whether it had to be.
         ends = request["t"] + request["deadline_ms"] / 1000
         met_outage = any(o["start"] <= ends and request["t"] <= o["t"] for o in history.all("outage"))
         if request["shape"] == "consult" and not met_outage:
@@ -45,7 +49,7 @@ def _lost_its_reading(history, request):
     """Whether it was quick and yet had to abort, since its sensor's own log shows a new sample while it ran."""
     if request["shape"] != "consult" or not (reports := history.reports_by_key.get(request["key"])):
         return False
-    sensor, body = request["lines"].split()[1], reports[0]["body"]
+    sensor, body = request["lines"].partition("rd ")[2].split()[0], reports[0]["body"]
     is_quick = reports[0]["t"] - request["t"] <= OUTRUN_WITHIN_S
     return is_quick and (body["reason"], body["bag"]) == ("nok", sensor) and any(
         request["t"] <= line["t"] and line["since"] <= reports[0]["t"] for line, _ in history.device_items(sensor, "sample")

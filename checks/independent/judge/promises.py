@@ -5,8 +5,8 @@ import os
 import traceback
 
 from . import (
-    alarms, audit, backups, batteries, bounds, cases, devices, holds, interlocks, keys, missed, order, progress, reports, rules,
-    scopes, sent, service, stages, stale, together, trends, tuples, upkeep,
+    alarms, audit, backups, batteries, bounds, cases, devices, holds, interlocks, keys, latches, missed, order, progress,
+    reports, rules, scopes, sent, service, stages, stale, together, trends, tuples, upkeep,
 )
 from .history import Unjudged
 
@@ -29,12 +29,13 @@ PROMISES = (
 NEED_AN_END = {
     keys.explicit_result, keys.stream_complete, tuples.nothing_from_aborts, devices.act_only_after_commit, devices.exactly_its_part,
     sent.sent_values_arrive, bounds.locks_end, rules.no_match_forgotten, missed.no_silent_miss, stages.then_order,
-    holds.highest_hold_wins, holds.long_hold_lasts,
+    holds.highest_hold_wins, holds.long_hold_lasts, latches.latches_are_true,
 }
-# Only drills or guests give the evidence for these, so a run without that kind of entry has no verdict on them.
+# Only drills, guests or a new enough cluster give the evidence for these, so a run without that kind of entry has no verdict on them.
 NEED_AN_ENTRY = {
     together.held_together: "stage", alarms.alarms_have_one_truth: "alarm life", stale.stale_votes_are_told: "stall",
     interlocks.interlocks_hold: "interlocked", scopes.scopes_hold: "guest token", scopes.tokens_expire: "guest token",
+    latches.safety_stands: "latch-guard", latches.latches_are_true: "latch-guard",
 }
 LARGE = 20_000  # A record of more reports is judged on several cores.
 _history = None  # Forked workers inherit it; sending it to them would take longer than judging it.
@@ -50,7 +51,11 @@ def judge(history):
     else:
         with multiprocessing.get_context("fork").Pool(min(8, os.cpu_count())) as pool:
             verdicts = pool.map(_violations, promises, chunksize=1)
-    return {promise.__name__.replace("_", "-"): verdict for promise, verdict in zip(promises, verdicts)} | cases.verdicts(history)
+    found = {promise.__name__.replace("_", "-"): verdict for promise, verdict in zip(promises, verdicts)}
+    for name, violations in cases.verdicts(history).items():  # A drill may try a promise that the load tries too.
+        if violations or name not in found:
+            found[name] = violations + (found[name] if isinstance(found.get(name), list) else [])
+    return found
 
 
 def _violations(promise):

@@ -6,7 +6,6 @@ from collections import defaultdict
 from .history import CLOCK_SLACK_S, TIMER_SLACK_S
 from .lines import LINE
 from .reports import open_alarms
-from .superseded import supersessions
 
 
 def once_a_match(history):
@@ -85,11 +84,11 @@ def _beginnings(history, sensor):
 
 
 def no_match_forgotten(history):
-    """Each event that has not expired, and each reading that still matches at the end, has fired its rule or was rightly superseded."""
+    """Each event that has not expired, and each reading that still matches at the end, has fired its rule."""
     for rule, lines in history.site["rules"].items():
         verb, device = LINE.fullmatch(lines[0]).group(1, 2)
         published = [item for _, item in history.device_items(device, "publish")]
         expired = {item for _, item in history.device_items(device, "expire") if item[1] in history.site["taken_within_s"]}
         for item in published if verb == "get" else [item for item in published[-1:] if item[2] > 1000]:
-            if item not in history.firings and item not in expired and item not in supersessions(history).ended:
+            if item not in history.firings and item not in expired:
                 yield f"{rule} never fired for {item}"

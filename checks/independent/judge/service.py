@@ -4,7 +4,6 @@ import math
 from collections import defaultdict
 
 from .history import moment
-from .superseded import supersessions
 
 SERVED_SHARE = 0.9
 RULE_DEADLINE_S = 5
@@ -24,8 +23,7 @@ def stretches(history):
 
 
 def _decided(history, press):
-    """When it committed, or a newer `safety` put rightly ended it."""
-    return min((commit.decided for commit in history.firings.get(press, ())), default=supersessions(history).ended.get(press, math.inf))
+    return min((commit.decided for commit in history.firings.get(press, ())), default=math.inf)
 
 
 def keeps_serving(history):

@@ -27,7 +27,7 @@ class Story:
         rules = {"press": [f'get {BUTTON} ("press", ?id)'], "air": [f'rd {CO2} ("ppm", ?p > 1000)']}
         self.site = self.note(
             "site", 0, initial=list(INITIAL), devices=devices, rules=rules, token_unit=100, every_s={}, for_s={},
-            taken_within_s={}, priorities={}, senders=[],
+            taken_within_s={}, priorities={}, senders=[], resets={},
         )
         self.commit("count", 1, 2, ("get", "a/census", "count", 0), ("put", "a/census", "count", 1), shape="count")
         self.device(3.1, FAN, "lock")

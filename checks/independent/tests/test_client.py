@@ -26,7 +26,7 @@ class OldKeys(unittest.TestCase):
 
         client = Client(mock.Mock(size=3, call=call), None, random.Random(1), Record())
         with mock.patch("time.time", lambda: now[0]):
-            client.work(Campus(2, 4, 2), mock.Mock(guards_holds=True, is_on_first_release=lambda: False), 0, mock.Mock(wait=wait))
+            client.work(Campus(2, 4, 2), mock.Mock(guards_holds=True, latches=True, is_on_first_release=lambda: False), 0, mock.Mock(wait=wait))
 
         longest_s = max(times[-1] - times[0] for times in sendings.values())
         self.assertTrue(0.95 * KEY_LIFE_S < longest_s <= KEY_LIFE_S, longest_s)
