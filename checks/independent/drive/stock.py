@@ -39,7 +39,7 @@ class Stock:
         """A list shows only the coordinators' mirror. A commit means that the devices vouched for it."""
         for first in range(0, len(zones), ROOMS_A_PROBE):
             by_device = [
-                [f'rd {device} ("{name}", {value})' for name, value in self._device_bags[device] if name != "ppm"]
+                [f'rd {device} ("{name}", {value})' + " under holds" * (name == "speed") for name, value in self._device_bags[device] if name != "ppm"]
                 for devices in zones[first : first + ROOMS_A_PROBE]
                 for device in devices
             ]

@@ -7,6 +7,7 @@ from .campus import TOKEN_UNIT, VALVE_MAX
 
 PRIORITIES = ("safety", "manual", "normal", "comfort")
 OWNERS = ("", " as client:a", " as client:b")
+READ_BACK = 600  # In stamps: a few seconds' worth.
 LONG_HOLD_MS = 61_000
 FLICKER_GAPS_S = (0.001, 0.08)
 FLICKER_EVERY_S = 5  # For each sensor.
@@ -121,6 +122,13 @@ class Workload:
             line += self._random.choice(OWNERS)
         return [f'put {pump} ("mark", {stamp})', line]
 
+    def read_held(self, stamp):
+        """It asks for a speed that is not among the newest, which a hold may have set. With `under holds` it asks only of the base value."""
+        pump = f"{self._random.choice(self._campus.plants).name}/pump-{self._random.randint(1, 2)}"
+        line = f'rd {pump} ("speed", ?v <= {max(0, stamp - self._random.randint(0, READ_BACK))})'
+        is_under_holds = self._random.random() < 0.3
+        return [f'put {pump} ("mark", {stamp})', line + " under holds" * is_under_holds] if self._cluster.latches else self.count(stamp)
+
     def sound_alarm(self, stamp):
         return [*self.transfer(stamp), f'alarm "moved", {stamp}']
 
@@ -159,7 +167,7 @@ class Workload:
         (transfer, 20, 1000), (device_transfer, 6, 1000), (count, 16, 5000), (device_count, 8, 5000),
         (command, 8, 5000), (guarded_command, 4, 1000), (audit, 12, 5000), (compare, 4, 300),
         (raise_flag, 8, 300), (lower_flag, 10, 300), (doomed, 4, 500),
-        (staged, 5, 5000), (override, 3, 5000), (hold, 10, 5000), (tied_hold, 4, 1000),
+        (staged, 5, 5000), (override, 3, 5000), (hold, 10, 5000), (tied_hold, 4, 1000), (read_held, 4, 500),
         (sound_alarm, 2, 1000), (consult, 10, 5000),
     )
 

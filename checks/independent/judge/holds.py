@@ -10,6 +10,7 @@ from .reports import open_alarms
 PRIORITIES = ("base", "comfort", "normal", "manual", "safety")
 BASE = ("base", None)
 OWNER = re.compile(r"\bclient(?::\w+)?")
+AT_MOST = re.compile(r"<= (\d+)\)")
 VERSION_SPREADS_S = 5  # From the catalog to every shard's leader.
 ENDED_WITHIN_S = 12  # The shard's own transaction, and the bound on its part.
 WRITTEN_DOWN_EVERY = 1 / 20  # Of a hold's time. A power cut takes what the device has counted since.
@@ -19,6 +20,7 @@ def highest_hold_wins(history):
     """An output stands at the newest of its highest holds, or else at its base. A hold ends by its owner, on time or by a `safety` put.
 
     No commit has a masked command beside its mark, unless that line says `under holds`. The answer then names the holder.
+    A `rd` tells the base value, and is not met while a hold keeps the output at one that does not fit, unless it says `under holds` too.
     """
     for device, about in history.site["devices"].items():
         for point, role in about["roles"].items():
@@ -87,6 +89,7 @@ class _Replay:
             yield from self._overdue(line["since"])
             if id(line) in marks:
                 for commit in self._history.writers.get(marks[id(line)], ()):
+                    yield from self._read_past_a_hold(commit)
                     self._apply(commit, line["t"])
                     yield from self._half_applied(commit)
             elif line["event"] == "lapse":
@@ -116,6 +119,13 @@ class _Replay:
             listed = {(hold["priority"], hold["owner"], hold["value"]) for hold in shown["holds"]}
             if listed != held or [self._point, self._top()] not in shown["outputs"]:
                 yield f"{self._device} has {self._array}, and is listed with {shown['outputs']} and {listed}"
+
+    def _read_past_a_hold(self, commit):
+        for line in commit.lines:
+            if line.startswith(f'rd {self._device} ("{self._point}", ') and (most := AT_MOST.search(line)):
+                (told,) = (item[2] for item in commit.items("rd") if item[:2] == (self._device, self._point))
+                if told != self._array[BASE] or self._top() > int(most[1]) and not line.endswith(" under holds"):
+                    yield f"{commit} met `{line}` with {self._array}"
 
     def _apply(self, commit, applied):
         for op, item in commit.ops:

@@ -117,6 +117,15 @@ class Holds(Case):
             self.story.device(t + 0.2, PUMP, "act", "speed", moves_to)
         self.story.device(t + 0.2, PUMP, "unlock")
 
+    def test_a_read_is_not_met_while_a_hold_has_a_value_that_does_not_fit(self):
+        for rest, broken in (("50)", []), ("49)", ["highest-hold-wins"]), ("49) under holds", [])):
+            with self.subTest(rest):
+                self.setUp()
+                lines = [f'put {PUMP} ("mark", 20)', f'rd {PUMP} ("speed", ?v <= {rest}']
+                self.story.commit("look", 20, 20.1, ("put", PUMP, "mark", 20), ("rd", PUMP, "speed", 0), lines=lines)
+                self.story.device(20.2, PUMP, "act", "mark", 20)
+                self.breaks(*broken)
+
     def lapse(self, t):
         self.order(20, "safety", "hold", 60, lasts=" for 2000ms", moves_to=60)
         self.story.device(t, PUMP, "lapse", "speed", 60)
