@@ -166,7 +166,7 @@ A part may state its clock's offset and uncertainty. To check a run on several m
 | `whole-stages` | No part of a stage, in any bag or building, goes ahead while a hold or an interlock stops one of its commands. Nothing below `safety` supersedes a `safety` stage. A stage follows a superseded command only once the same value is applied, or its alarm is acknowledged. |
 | `whole-in-the-plant` | Once a device has applied its part, and as each timed hold then ends, no earlier commit's hold keeps a commanded output at another value, unless the commit changes nothing else or the line says `under holds`. A `safety` `put` leaves no lower hold, and nothing else ends one unasked. |
 | `held-reads` | No `rd` or `none` of an actuator was met while a hold surely kept the output at a value against it, unless the line says `under holds`. For `once-a-match` such a hold ends a match, and `no-match-forgotten` waits for it. |
-| `safety-stands` | Nothing below `safety` that was requested, or whose match truly began, before a `safety` `put` gives its output another value. What a hold had kept waiting does not go ahead after a `safety` `hold` either. No rule is superseded without a `safety` command. |
+| `safety-stands` | In each device's order of parts, nothing below `safety` gives an output another value after a `safety` `put`, unless it names the put of each source. A stage names only puts from before its commit. |
 | `priority-array` | An output stands at its highest hold, or else at its base value. Only a `release` or its time ends a hold, though a boot or a wipe ends one of a minute or less. A snapshot has the other holds. |
 | `true-aggregates` | Each value of an aggregate can be made of its devices' logged readings, and none stands for 30 s once it cannot. |
 | `true-settings` | A setpoint or schedule takes only sound changes, and shows what those and the time come to. Each commit reads the value that the changes before it give. |

@@ -12,6 +12,7 @@ KNOCK_S = 1  # A knock expires after this, and its rule has as long to decide.
 OPENINGS = {
     "pace": f"at most every {PACE_S}s\nwhen", "linger": f"when for {LINGER_S}s", "answer": f"deadline {KNOCK_S}s\nwhen",
     "smoke": "priority safety\nwhen", "shut": "priority safety\nwhen",
+    "supply": "deadline 1s\nwhen",  # It aborts before the operator has reset a latch.
 }
 
 # device: (wake period in seconds, has a wake-up receiver, [(point, role, max, initial)])

@@ -180,24 +180,6 @@ class MatchesTest {
     }
 
     @Test
-    void aSupersededRuleOwesANewerTupleAtOnceAndTheOlderOneInItsNextMatch() {
-        Story lab = new Story(SERVE.formatted("a/tokens (\"order\", _)"));
-        lab.txn(500).put(TOKENS, lab.fresh(tuple("order", 1))).commit();
-        lab.ppm(1000, 1500);
-        lab.txn(2000).rule("serve").abort("superseded");
-        Entry newer = lab.fresh(tuple("order", 1));
-        lab.passes(Check.NO_MATCH_FORGOTTEN).txn(3000).put(TOKENS, newer).commit();
-        lab.breaks(Check.NO_MATCH_FORGOTTEN, "serve");
-        lab.txn(4000).rule("serve").get(TOKENS, newer).commit();
-        lab.passes(Check.NO_MATCH_FORGOTTEN).ppm(5000, 500);
-        lab.ppm(6000, 1500);
-        lab.breaks(Check.NO_MATCH_FORGOTTEN, "serve")
-                .line(DeviceLine.restore(Story.us(5500), CO2, 2, List.of()))
-                .fault(4900, 5100, "mismatch", Target.DEVICE, CO2)
-                .passes(Check.NO_MATCH_FORGOTTEN);
-    }
-
-    @Test
     void aTokenBesideASupersededEventIsOwedToTheNextEvent() {
         Story door = new Story(SERVE.formatted("a/door/reader (\"badge\", _); get a/tokens (\"token\")"));
         door.ppm(500, 1500);

@@ -67,7 +67,7 @@ final class OneResult {
             return;
         }
         if (!attempt.committed()
-                && !(attempt.key() == null && ThenOrder.SUPERSEDED.equals(attempt.reason()))
+                && !(attempt.follows() != null && ThenOrder.SUPERSEDED.equals(attempt.reason()))
                 && !(attempt.rule() != null
                         && ("missed".equals(attempt.reason()) || LoopSteps.WATCHING.equals(attempt.reason())))
                 && (attempt.reason() == null

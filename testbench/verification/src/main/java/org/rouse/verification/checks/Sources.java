@@ -79,6 +79,11 @@ final class Sources {
         return asked.size() == 1 ? asked.get(0) : null;
     }
 
+    /** Those that were sent with the commit's key. */
+    List<Request> requestsOf(Commit commit) {
+        return requestsByKey.getOrDefault(commit.attempt().key(), List.of());
+    }
+
     boolean isBelowSafety(Commit commit) {
         Priority priority = priority(commit);
         return priority != null && priority != Priority.SAFETY;
