@@ -1,4 +1,5 @@
-"""Two rooms swap names. Each has a store bag, and a rule that has fired for a lasting match. Neither rule may fire again.
+"""Two rooms swap names. Each has a store bag, and a rule that has fired for a lasting match. Neither rule may fire again,
+so the edit is refused until its author accepts that.
 With --control both rooms get names that are new.
 """
 
@@ -22,5 +23,10 @@ lab.sample("h/r2/t v 2")
 until("both firings", lambda: len(logs()) == 2)
 rooms = ["r3", "r4"] if CONTROL else ["r2", "r1"]
 lab.write(site(rooms))
-lab.must("apply", "site")
-verdict(not within(10, lambda: len(logs()) > 2), "two firings in all", logs())
+said = lab.run("apply", "site")
+is_answered = lab.code == 0 if CONTROL else lab.code != 0 and "--fire-again" in said
+is_quiet = not within(5, lambda: len(logs()) > 2)
+if is_answered and not CONTROL:
+    lab.must("apply", "site", "--fire-again")
+    until("the firings that were accepted", lambda: len(logs()) == 4)
+verdict(is_answered and is_quiet, "no firing that nobody has accepted", (said, logs()))

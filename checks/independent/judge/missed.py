@@ -66,7 +66,10 @@ def _has_cause_for_doubt(history, body, device):
 
 
 def _may_be_a_summary(history, body):
-    """It names a sensor whose readings may be skipped, and an alarm of that building tells that some were."""
+    """It names a sensor whose readings may be skipped, and an alarm of that building tells that some were.
+
+    A run that was cut short has no alarms to show, and does not pass in any case.
+    """
     lines = history.site["rules"][body["rule"]]
     verb, sensor = LINE.fullmatch(lines[0]).group(1, 2)
     building = sensor.partition("/")[0]
@@ -74,7 +77,10 @@ def _may_be_a_summary(history, body):
     return (
         (verb, body.get("may_have_missed"), body.get("unheard")) == ("rd", True, [sensor])
         and changed <= {building} and not _calls_a_person(history, body["rule"])
-        and any(alarm["kind"] == "skipped" and alarm["subject"] == building for alarm in open_alarms(history))
+        and (
+            not history.all("alarms")
+            or any(alarm["kind"] == "skipped" and alarm["subject"] == building for alarm in open_alarms(history))
+        )
     )
 
 

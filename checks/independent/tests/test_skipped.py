@@ -42,3 +42,12 @@ class SkippedReadings(Case):
     def test_the_newest_reading_must_still_fire(self):
         self.story.sense(29, CO2, "ppm", 1003)
         self.breaks("no-match-forgotten")
+
+
+class UnreadAlarms(Case):
+    def test_a_summary_is_no_false_miss_in_a_run_that_was_cut_short(self):
+        """peak-records-a-false-miss"""
+        for t, ppm in enumerate((1001, 1, 1002, 2), 10):
+            self.story.sense(t, CO2, "ppm", ppm)
+        self.story.fail("air", 30, "missed", may_have_missed=True, unheard=[CO2])
+        self.breaks()

@@ -222,12 +222,15 @@ final class AdminRoutes {
     }
 
     private CompletableFuture<InstalledSite> apply(Call call, Buffer body, TokenGrant token) {
-        RequestFields fields =
-                call.order(body, List.of("files", "files_of", "base", "abandon_holds", "disarm", "drop_tuples"));
+        RequestFields fields = call.order(
+                body, List.of("files", "files_of", "base", "abandon_holds", "disarm", "drop_tuples", "fire_again"));
         String why = call.why();
         long base = fields.number("base", 0, Long.MAX_VALUE);
-        EditWaivers editWaivers =
-                new EditWaivers(fields.truth("abandon_holds"), fields.names("disarm"), fields.names("drop_tuples"));
+        EditWaivers editWaivers = new EditWaivers(
+                fields.truth("abandon_holds"),
+                fields.names("disarm"),
+                fields.names("drop_tuples"),
+                fields.truth("fire_again"));
         long earlier = fields.number("files_of", 0, Long.MAX_VALUE);
         if (earlier != 0 && fields.has("files")) {
             throw Rejection.invalid("give files or files_of, not both");

@@ -1385,6 +1385,7 @@ components:
         abandon_holds: {type: boolean, description: Applies it even if that leaves holds which no rule can end or cuts off pending parts.}
         disarm: {type: array, maxItems: 1000, items: {type: string}, description: "The safety rules or templates that it may disarm. Each may be a glob, and * by itself is all."}
         drop_tuples: {type: array, maxItems: 1000, items: {type: string}, description: "The bags and devices whose tuples it may lose, likewise."}
+        fire_again: {type: boolean, description: Applies it even if renamed devices make rules fire again for the matches that stand.}
     AppliedSite:
       type: object
       properties:

@@ -265,7 +265,8 @@ public final class CoordinatorNode implements Coordinator {
                     CatalogRequest.newBuilder()
                             .setApply(site)
                             .addAllDisarm(editWaivers.disarm())
-                            .addAllDropTuples(editWaivers.dropTuples()),
+                            .addAllDropTuples(editWaivers.dropTuples())
+                            .setFireAgain(editWaivers.firesAgain()),
                     done,
                     reply -> done.complete(applied(reply.getApplied())));
         });

@@ -11,12 +11,17 @@ import org.rouse.rules.Spelling;
  * @param abandonsHolds whether holds may be left that no rule can end, and pending parts be cut off
  * @param disarm the safety rules, or their templates, that may stop working
  * @param dropTuples the bags and devices whose tuples may be lost
+ * @param firesAgain whether a rename of devices may make rules fire again for the matches that stand
  */
-public record EditWaivers(boolean abandonsHolds, List<String> disarm, List<String> dropTuples) {
+public record EditWaivers(boolean abandonsHolds, List<String> disarm, List<String> dropTuples, boolean firesAgain) {
     private static final String ANY = "*";
 
     public static final EditWaivers NONE = new EditWaivers(false, List.of(), List.of());
-    public static final EditWaivers ALL = new EditWaivers(true, List.of(ANY), List.of(ANY));
+    public static final EditWaivers ALL = new EditWaivers(true, List.of(ANY), List.of(ANY), true);
+
+    public EditWaivers(boolean abandonsHolds, List<String> disarm, List<String> dropTuples) {
+        this(abandonsHolds, disarm, dropTuples, false);
+    }
 
     public boolean mayDisarm(String rule) {
         int colon = rule.indexOf(':');

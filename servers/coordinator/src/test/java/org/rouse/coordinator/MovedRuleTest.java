@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.TxnId;
 import org.rouse.site.SiteFiles;
 
 /** The rule runs in b1, and in b2 while that is kept at another site. */
@@ -110,16 +113,64 @@ class MovedRuleTest {
         assertFiresOnceThroughACutOf(30);
     }
 
+    /** long-cut-repeats-a-moved-rule. */
     @Test
-    @KnownBug(name = "long-cut-repeats-a-moved-rule", failsWith = "firings of one match")
-    void aMatchFiresOnceThoughTheCutOutlastsTheOldHomesWait() {
+    void aMatchFiresOnceThroughALongCut() {
         assertFiresOnceThroughACutOf(660);
     }
 
-    /** The line fails as the catalog commits the edit. */
-    private static void assertFiresOnceThroughACutOf(int seconds) {
-        SiteFiles site = Sites.of(2, RULE.formatted("when for 20s", ALWAYS, 1));
+    @Test
+    void aSafetyRuleThatFiresInBothHomesMarksBothFirings() {
+        assertThat(commitsThroughACutOf(60, "priority safety; when for 20s"))
+                .extracting(Decision::getMayBeRepeat)
+                .containsExactly(true, true);
+    }
+
+    @Test
+    void aMovedSafetyRuleMarksOnlyItsFirstFiringInTheNewHome() {
+        SiteFiles site = Sites.of(2, RULE.formatted("priority safety; when", "\"minute\", ?m", "?m"));
         TestOperator operator = new TestOperator(PlacesTest.TWO_SITES, Sites.kept(site, "b2,north,"));
+        operator.waitS(5);
+        operator.apply(1, site);
+        Map<TxnId, Decision> commits = commitsFromNowOn(operator);
+
+        for (int node = 1; node <= 3; node++) {
+            operator.cluster.kill(node);
+            operator.waitS(2);
+            operator.cluster.start(node);
+            operator.waitS(3);
+        }
+        operator.waitS(130);
+
+        assertThat(commits.values())
+                .extracting(Decision::getMayBeRepeat)
+                .containsOnlyOnce(true)
+                .containsSequence(true, false);
+    }
+
+    private static void assertFiresOnceThroughACutOf(int seconds) {
+        assertThat(commitsThroughACutOf(seconds, "when for 20s"))
+                .as("firings of one match")
+                .hasSize(1);
+    }
+
+    private static Map<TxnId, Decision> commitsFromNowOn(TestOperator operator) {
+        Map<TxnId, Decision> commits = new LinkedHashMap<>();
+        operator.cluster.onDecision(decision -> {
+            if (decision.getOutcome() == Outcome.COMMITTED
+                    && decision.getRule().equals("r")
+                    && !decision.hasFollows()) {
+                commits.put(decision.getTxn(), decision);
+            }
+        });
+        return commits;
+    }
+
+    /** The line fails as the catalog commits the edit. */
+    private static Collection<Decision> commitsThroughACutOf(int seconds, String heading) {
+        SiteFiles site = Sites.of(2, RULE.formatted(heading, ALWAYS, 1));
+        TestOperator operator = new TestOperator(PlacesTest.TWO_SITES, Sites.kept(site, "b2,north,"));
+        Map<TxnId, Decision> commits = commitsFromNowOn(operator);
         operator.waitS(5);
         long before = operator.cluster.node(1).siteVersion();
         operator.cluster.delayUs = (from, mailbox) -> 100_000;
@@ -135,7 +186,8 @@ class MovedRuleTest {
         operator.cluster.linesDown.clear();
         operator.waitS(30);
 
-        assertThat(operator.notes(1, "b1")).as("firings of one match").isEqualTo(1);
+        assertThat(operator.notes(1, "b1")).isEqualTo(commits.size());
+        return commits.values();
     }
 
     @ParameterizedTest

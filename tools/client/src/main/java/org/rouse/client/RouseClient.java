@@ -192,6 +192,9 @@ public final class RouseClient {
         Map<String, List<String>> named = Map.of("disarm", waivers.disarm(), "drop_tuples", waivers.dropTuples());
         site.putAll(named);
         site.values().removeIf(List.of()::equals);
+        if (waivers.firesAgain()) {
+            site.put("fire_again", true);
+        }
         if (base != 0) {
             site.put("base", base);
         }
@@ -199,9 +202,9 @@ public final class RouseClient {
         try {
             return put.get();
         } catch (RejectedException rejected) {
-            // Release 0.3.0 rejects a field that it does not know. A request without them waives less, never more.
+            // An earlier release rejects a field that it does not know. A request without them waives less, never more.
             if (String.valueOf(rejected.getMessage()).contains("means nothing here")
-                    && site.keySet().removeAll(named.keySet())) {
+                    && (site.remove("fire_again") != null || site.keySet().removeAll(named.keySet()))) {
                 return put.get();
             }
             throw rejected;

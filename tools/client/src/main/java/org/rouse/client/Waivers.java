@@ -8,5 +8,10 @@ import java.util.List;
  * @param abandonsHolds whether it may leave holds that no rule can end
  * @param disarm the safety rules, or their templates, that may stop working
  * @param dropTuples the bags and devices whose tuples may be lost
+ * @param firesAgain whether a rename of devices may make rules fire again for the matches that stand
  */
-public record Waivers(boolean abandonsHolds, List<String> disarm, List<String> dropTuples) {}
+public record Waivers(boolean abandonsHolds, List<String> disarm, List<String> dropTuples, boolean firesAgain) {
+    public Waivers(boolean abandonsHolds, List<String> disarm, List<String> dropTuples) {
+        this(abandonsHolds, disarm, dropTuples, false);
+    }
+}

@@ -154,7 +154,7 @@ public record WeeklySchedule(String hours, List<Tuple> exceptions) implements Se
     }
 
     /** Hours that pass midnight belong to the day on which they begin. */
-    private boolean isOn(LocalDateTime time, List<Tuple> tuples) {
+    public boolean isOn(LocalDateTime time, List<Tuple> tuples) {
         int minute = time.getHour() * 60 + time.getMinute();
         return minutesOf(time.toLocalDate(), tuples).get(minute)
                 || minutesOf(time.toLocalDate().minusDays(1), tuples).get(minute + ScheduleText.DAY_MINUTES);

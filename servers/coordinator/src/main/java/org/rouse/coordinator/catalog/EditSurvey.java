@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.plans.DisarmedRules;
 import org.rouse.coordinator.plans.PlanChange;
+import org.rouse.coordinator.plans.RepeatedFirings;
 import org.rouse.coordinator.plans.RuleSuccessors;
 import org.rouse.coordinator.plans.StrandedWork;
 import org.rouse.coordinator.plans.TupleLosses;
@@ -32,7 +33,7 @@ import org.rouse.rules.Names;
 
 /**
  * Asks the shards, one after another, whether a change of the site is safe: that they have the version before it, and that it would
- * cut off no pending part, strand no hold, disarm no safety rule and lose no tuple, but for those that its author has accepted. A rule may
+ * cut off no pending part, strand no hold, disarm no safety rule, repeat no firing and lose no tuple, but for those that its author has accepted. A rule may
  * still commit between their answers and the change, and its shard then raises the alarm {@code dropped}, {@code orphan} or {@code kept}.
  */
 final class EditSurvey {
@@ -84,6 +85,8 @@ final class EditSurvey {
         strandedWork.devicesWithEvents().forEach(device -> questions.add(() -> askEvents(device)));
         harmed.addAll(disarming.ended());
         disarming.buildings().forEach(building -> questions.add(() -> askDevices(building, "")));
+        RepeatedFirings repeats = new RepeatedFirings(editWaivers.firesAgain() ? List.of() : successors.restarted());
+        repeats.buildings().forEach(building -> questions.add(() -> askProgress(building, repeats)));
         // These go last, so that little time is left for a rule to fill a bag.
         losses.bags().forEach(bag -> questions.add(() -> askTuples(bag)));
     }
@@ -176,6 +179,15 @@ final class EditSurvey {
             } else {
                 askDevices(building, devices.get(devices.size() - 1).getName());
             }
+        });
+    }
+
+    private void askProgress(String building, RepeatedFirings repeats) {
+        Inspect.Builder view =
+                Inspect.newBuilder().setView(Inspect.View.PROGRESS).addAllProgressOf(repeats.rulesIn(building));
+        inspect(building, view, found -> {
+            harmed.addAll(repeats.among(building, found.getProgress().getRulesList()));
+            askNext();
         });
     }
 

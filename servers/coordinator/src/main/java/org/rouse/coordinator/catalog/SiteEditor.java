@@ -82,8 +82,8 @@ final class SiteEditor {
 
     void apply(CatalogRequest request, Consumer<Result> answer) {
         StoredSite site = request.getApply();
-        EditWaivers editWaivers =
-                new EditWaivers(site.getAbandonHolds(), request.getDisarmList(), request.getDropTuplesList());
+        EditWaivers editWaivers = new EditWaivers(
+                site.getAbandonHolds(), request.getDisarmList(), request.getDropTuplesList(), request.getFireAgain());
         enqueue(new Edit(request.getId(), site, editWaivers, false, answer, loop.wallUs(), new ArrayList<>()));
     }
 

@@ -9,6 +9,7 @@ import org.rouse.rules.Aggregate;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
+import org.rouse.rules.WeeklySchedule;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDevice;
@@ -32,6 +33,15 @@ final class FarReadings {
                         .flatMap(line -> line instanceof Line.Seek seek ? of(seek) : Stream.empty())
                         .filter(reading -> !Names.building(reading.getBag()).equals(home))
                         .toList();
+    }
+
+    /** Its timer needs their hours on the night when summer time begins. */
+    Stream<StoreBag> schedulesOf(Rule rule, String home) {
+        return rule.when().stream()
+                .flatMap(line -> Stream.ofNullable(bags.get(line.bag())))
+                .filter(bag -> !rule.dwell().isZero()
+                        && bag.derivation() instanceof WeeklySchedule
+                        && !Names.building(bag.name()).equals(home));
     }
 
     /** Those of an aggregate that are in service. Any other bag has none. */

@@ -266,6 +266,12 @@ public final class PlanCompiler {
         for (Rule rule : site.rules()) {
             String home = RuleHomes.of(rule, site);
             plan(home).addRules(RuleText.print(rule));
+            farReadings
+                    .schedulesOf(rule, home)
+                    .map(PlanCompiler::spec)
+                    .filter(spec -> clusterVersion >= 6
+                            && !plan(home).getFarSchedulesList().contains(spec))
+                    .forEach(plan(home)::addFarSchedules);
             if (TiedLines.isWaivedIn(rule.lines())) {
                 plan(home).setHasUnderHolds(true);
             }

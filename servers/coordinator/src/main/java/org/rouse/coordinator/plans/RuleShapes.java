@@ -79,6 +79,24 @@ final class RuleShapes {
                 rule, line -> bare(line, devices.contains(line.bag()) ? identity(requireNonNull(line.bag())) : ""));
     }
 
+    /** The outline with the devices of its aggregates, and without the renamed places in what it shows on devices. */
+    String footprint(Rule rule) {
+        return aggregatesOf(rule).keySet()
+                + print(rule, line -> bare(
+                                line, devices.contains(line.bag()) ? identity(requireNonNull(line.bag())) : "")
+                        .withExpressions(this::withoutRenamedPlaces));
+    }
+
+    /** Those that it names, or reads through an aggregate. */
+    Stream<String> devicesOf(Rule rule) {
+        return rule.lines().stream()
+                .map(Line::bag)
+                .filter(Objects::nonNull)
+                .flatMap(bag -> aggregates.containsKey(bag)
+                        ? aggregates.get(bag).getDevicesList().stream()
+                        : Stream.of(bag).filter(devices::contains));
+    }
+
     /** The outline without its devices. */
     String skeleton(Rule rule) {
         return print(rule, line -> bare(line, ""));

@@ -42,6 +42,7 @@ public final class RuleSuccessors {
     private final Map<PlannedRule, Rule> parsed = new HashMap<>();
     private final Map<PlannedRule, PlannedRule> same = new LinkedHashMap<>();
     private final Map<PlannedRule, PlannedRule> like = new LinkedHashMap<>();
+    private final List<PlannedRule> restarted = new ArrayList<>();
     private final List<PlannedRule> gone;
     private final List<PlannedRule> added;
 
@@ -85,6 +86,9 @@ public final class RuleSuccessors {
             leaveOutWhatKeepsItsPlace(old, next, inOnlyOne(oldNames, newNames));
         }
         pair(old, next, RuleShapes::shape, same);
+        Set<String> renamedDevices = new HashSet<>(renames.keySet());
+        renamedDevices.removeAll(renamedBags.keySet());
+        findRestarted(old, next, renamedDevices);
         old.removeIf(rule -> newNames.contains(rule.name()));
         next.removeIf(rule -> oldNames.contains(rule.name()));
         pair(old, next, RuleShapes::outline, like);
@@ -94,9 +98,28 @@ public final class RuleSuccessors {
         same.forEach((rule, heir) -> {
             if (!canKeepItsMatch(rule, heir)) {
                 like.put(rule, heir);
+                restarted.add(rule);
             }
         });
         same.keySet().removeAll(like.keySet());
+    }
+
+    /** Among the rules that have no heir, those on renamed devices for which a new rule does the same to the same hardware. */
+    private void findRestarted(Set<PlannedRule> old, Set<PlannedRule> next, Set<String> renamed) {
+        if (renamed.isEmpty()) {
+            return;
+        }
+        Set<String> footprints =
+                next.stream().map(rule -> after.footprint(parsed(rule))).collect(Collectors.toSet());
+        old.stream()
+                .filter(rule -> before.devicesOf(parsed(rule)).anyMatch(renamed::contains))
+                .filter(rule -> footprints.contains(before.footprint(parsed(rule))))
+                .forEach(restarted::add);
+    }
+
+    /** The rules that lose their matches only because devices are renamed. */
+    public List<PlannedRule> restarted() {
+        return Collections.unmodifiableList(restarted);
     }
 
     /** Two buildings do not install an edit at one moment, so for a while a name that another building gives away means the wrong device. */

@@ -1,5 +1,6 @@
 package org.rouse.shard.control;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -11,6 +12,7 @@ import org.rouse.rules.Priority;
 import org.rouse.rules.matching.AggregateTally;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.ResumedSensors;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
@@ -37,6 +39,10 @@ final class AggregateBag extends DerivedBag {
     /** Those whose old readings do not count, though they may no longer be awaited. */
     private final Set<String> outdated = new HashSet<>();
 
+    /** Those that have a reading which does not count. */
+    private final Set<String> unseen = new HashSet<>();
+
+    private final boolean followsARestore;
     private final Aggregate aggregate;
     private final AggregateTally tally;
     private final Pattern reading;
@@ -53,6 +59,7 @@ final class AggregateBag extends DerivedBag {
                 .filter(device -> !isPressing || ResumedSensors.isRestored(context.state(), device))
                 .forEach(outdated::add);
         awaited.addAll(outdated);
+        followsARestore = awaited.stream().anyMatch(device -> ResumedSensors.isRestored(context.state(), device));
         if (isPressing && !awaited.isEmpty()) {
             giveUpAfter(SAFETY_WAITS_US, aggregate.devices());
         }
@@ -73,9 +80,21 @@ final class AggregateBag extends DerivedBag {
 
     @Override
     List<Tuple> wanted(List<Tuple> shown) {
-        return tally.tuples().stream()
-                .filter(tuple -> tuple.size() > 1 || awaited.isEmpty())
-                .toList();
+        List<Tuple> tuples = new ArrayList<>(tally.tuples());
+        tuples.removeIf(tuple -> tuple.size() == 1 && !awaited.isEmpty());
+        if (Lists.any(tuples, tuple -> tuple.size() == 1) || (awaited.isEmpty() && !lacksOnlyTheUnseen())) {
+            return tuples;
+        }
+        if (shown.contains(Aggregate.AFTER_A_RESTORE) || (followsARestore && !awaited.isEmpty())) {
+            tuples.add(Aggregate.AFTER_A_RESTORE);
+        } else {
+            tuples.add(awaited.isEmpty() ? Aggregate.AFTER_A_FAILURE : Aggregate.AFTER_A_PAUSE);
+        }
+        return tuples;
+    }
+
+    private boolean lacksOnlyTheUnseen() {
+        return tally.counted() < aggregate.quorum() && tally.counted() + unseen.size() >= aggregate.quorum();
     }
 
     /** The plan does not say whether another building's reader is for safety. */
@@ -93,7 +112,8 @@ final class AggregateBag extends DerivedBag {
         }
         Iterator<Entry> found = context.state().shardBags().find(device, reading);
         boolean counts = found.hasNext() && isTrusted(device) && !outdated.contains(device);
-        return tally.update(device, counts ? found.next().tuple().get(1) : null) || isSettled;
+        boolean isNews = found.hasNext() && !counts ? unseen.add(device) : unseen.remove(device);
+        return tally.update(device, counts ? found.next().tuple().get(1) : null) || isSettled || isNews;
     }
 
     private void giveUpAfter(long us, List<String> devices) {

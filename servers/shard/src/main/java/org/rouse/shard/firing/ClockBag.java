@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.rules.ClockFace;
@@ -92,11 +93,20 @@ public final class ClockBag {
                 return;
             }
             stoppedUs = context.steadyUs();
-            show(
-                    shown,
-                    shown,
-                    context.steadyUs() - Math.max(0, sinceUs(shown.atZone(zone).toInstant())));
+            show(shown, shown, context.steadyUs() - ageUs(shown, zone));
         }
+    }
+
+    private long ageUs(LocalDateTime minute, ZoneId zone) {
+        ZoneOffsetTransition gap = gapAround(minute, zone);
+        long ageUs =
+                sinceUs(gap != null ? gap.getInstant() : minute.atZone(zone).toInstant());
+        return gap != null && ageUs < LONGEST_LAG_US ? 0 : Math.max(0, ageUs);
+    }
+
+    private static @Nullable ZoneOffsetTransition gapAround(LocalDateTime minute, ZoneId zone) {
+        ZoneOffsetTransition change = zone.getRules().getTransition(minute);
+        return change != null && change.isGap() ? change : null;
     }
 
     private void listPassed(@Nullable LocalDateTime shown, ZonedDateTime now) {
@@ -116,6 +126,12 @@ public final class ClockBag {
                 faces.add(ClockFace.at(from.plusMinutes(index)));
             }
             firings.schedules().forEach(schedule -> passed.addAll(schedule.turns(from, faces, MOST_TURNS_A_SCHEDULE)));
+            if (firings.schedules().stream().anyMatch(RuleHours::isTimed)) {
+                // A timer can run out in any skipped minute.
+                Stream.iterate(from.plusMinutes(1), time::isAfter, each -> each.plusMinutes(1))
+                        .filter(each -> gapAround(each, now.getZone()) != null)
+                        .forEach(passed::add);
+            }
         }
     }
 
@@ -128,11 +144,10 @@ public final class ClockBag {
     }
 
     private boolean waitsAt(LocalDateTime shown, ZoneId zone) {
-        ZoneOffsetTransition change = zone.getRules().getTransition(shown);
+        ZoneOffsetTransition gap = gapAround(shown, zone);
         return stoppedUs != null
-                && change != null
-                && change.isGap()
-                && sinceUs(change.getInstant()) < LONGEST_LAG_US
+                && gap != null
+                && sinceUs(gap.getInstant()) < LONGEST_LAG_US
                 && context.steadyUs() - stoppedUs < LONGEST_STOP_US
                 && firings.owesDailyFiringSince(stoppedUs);
     }

@@ -8,12 +8,14 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.Line;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.RulePast;
+import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.OperatorNotes;
 import org.rouse.shard.state.ShardBags;
 import org.rouse.shard.state.SkippedReadings;
@@ -167,6 +169,7 @@ final class LineHistory {
         steps.addAll(LoggedSteps.read(logged.getStepsList(), seen));
         loggedWatermarkUs = logged.hasWatermarkSteadyUs() ? logged.getWatermarkSteadyUs() : EVER_US;
         lastChangedUs = logged.hasKnownFromSteadyUs() ? logged.getKnownFromSteadyUs() : EVER_US;
+        unrenewed = mayComeLate && at(last().atUs - 1).watch == Watch.BLIND ? readings() : null;
     }
 
     String bag() {
@@ -255,7 +258,12 @@ final class LineHistory {
 
     /** No step can still come that is older than this. */
     long watermarkUs() {
-        return mayComeLate ? Math.max(Math.max(last().atUs, loggedWatermarkUs), watermarks.of(bag())) : Long.MAX_VALUE;
+        if (!mayComeLate) {
+            return Long.MAX_VALUE;
+        }
+        return unrenewed != null && Lists.any(unrenewed, this::awaitsRenewal)
+                ? last().atUs
+                : Math.max(Math.max(last().atUs, loggedWatermarkUs), watermarks.of(bag()));
     }
 
     boolean isUnheardAt(long atUs) {
@@ -323,7 +331,7 @@ final class LineHistory {
         long fromUs = Math.max(last().atUs, Math.min(watermarks.beforeGap(bag()), untilUs - 2)) + 1;
         Watch watch = isBlind ? Watch.BLIND : hasNeverBeenRead() ? Watch.UNREAD : Watch.UNFOLLOWED;
         add(new Step(fromUs, last().tuples, last().isCrowded, false, watch));
-        unrenewed = isBlind && mayHold(last()) ? readings() : null;
+        unrenewed = isBlind ? readings() : null;
         return true;
     }
 
@@ -343,10 +351,46 @@ final class LineHistory {
         if (old == null) {
             return false;
         }
-        boolean isPrompt = atUs - last().atUs < MatchTimeline.BLUR_US;
-        boolean isRead = isPrompt && !old.containsAll(readings());
-        unrenewed = isPrompt && !isRead ? old : null;
-        return isRead;
+        List<Entry> now = readings();
+        if (now.equals(old)) {
+            return false;
+        }
+        unrenewed = null;
+        if (atUs - last().atUs < MatchTimeline.BLUR_US) {
+            unrenewed = old.containsAll(now) ? now : null;
+            return unrenewed == null && mayHold(last());
+        }
+        if (!Lists.any(old, reading -> !now.contains(reading) && predatesAJoin(reading, now))) {
+            return false;
+        }
+        stayBlindUntil(atUs - 1);
+        return true;
+    }
+
+    /** A sensor that has lost its memory dates its boot by the oldest event that it has kept. What it sensed since then is not told. */
+    private void stayBlindUntil(long untilUs) {
+        Step boot = steps.remove(steps.size() - 1);
+        if (steps.isEmpty() || last().watch != Watch.BLIND) {
+            steps.add(new Step(boot.atUs, boot.tuples, boot.isCrowded, false, Watch.BLIND));
+        }
+        steps.add(boot.dated(untilUs, false));
+        unlogged = steps.size();
+    }
+
+    /** Whether it is a sensor's reading from before its device joined. Another building's bag shows that only by the reading that follows it. */
+    private boolean predatesAJoin(Entry reading, List<Entry> newer) {
+        if (!DeviceTupleIds.isSampled(reading.id())) {
+            return false;
+        }
+        long incarnation = DeviceTupleIds.incarnation(reading.id());
+        return context.plan().devices().containsKey(bag())
+                ? context.plan().role(bag(), reading.tuple()) == PointSpec.Role.SENSOR
+                        && incarnation != context.state().device(bag()).incarnation()
+                : Lists.any(newer, other -> DeviceTupleIds.incarnation(other.id()) != incarnation);
+    }
+
+    private boolean awaitsRenewal(Entry reading) {
+        return predatesAJoin(reading, List.of());
     }
 
     private List<Entry> readings() {

@@ -228,6 +228,14 @@ final class MatchTimeline {
         return fromUs == null ? 0 : (untilUs == LineHistory.EVER_US ? match.endUs : untilUs) - fromUs;
     }
 
+    /** When the step at this time really happened, if a guessed one has put it off and its own time is known. */
+    OptionalLong putOffFromUs(long stepUs) {
+        Long ownUs = ownTimesUs.get(stepUs);
+        return ownUs == null || ownUs == LineHistory.EVER_US || ownUs < startUs
+                ? OptionalLong.empty()
+                : OptionalLong.of(ownUs);
+    }
+
     boolean beganBeforeItsRule(Match match) {
         Long fromUs = ownTimesUs.get(match.beginUs);
         return fromUs != null && fromUs > LineHistory.EVER_US && fromUs < startUs;

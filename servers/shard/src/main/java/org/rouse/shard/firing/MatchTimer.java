@@ -73,8 +73,8 @@ final class MatchTimer {
         long beganUs = derived.timeline.beganUs(match);
         LeaderContext context = trigger.context;
         Mark mark = context.state().mark(trigger.id);
-        boolean isInDoubt =
-                context.clusterVersion() >= 5 && !trigger.restoreWait.inDoubt().isEmpty();
+        boolean isInDoubt = context.clusterVersion() >= 5
+                && !trigger.unknownAggregates.inDoubt().isEmpty();
         if (trigger.dwellUs() == 0) {
             if (!isInDoubt && (mark == null || !trigger.alarmCauses.areAny())) {
                 clear();

@@ -174,7 +174,9 @@ final class MissRecorder {
         lateDates.judgeForgottenTimes(stepUs);
         for (LineHistory track : timeline.isOnOneBag ? List.<LineHistory>of() : timeline.tracks) {
             if (track.steps().size() > 2 && track.last().atUs() == stepUs) {
-                if (track.mayHold(track.last()) ? mayHaveFittedInItsGap(track) : heldWhileOthersAreForgotten(track)) {
+                if (track.mayHold(track.last())
+                        ? mayHaveFittedInItsGap(track) || wasPutOffPastAMatch(track)
+                        : heldWhileOthersAreForgotten(track)) {
                     cameTooLate(track.bag());
                 }
             }
@@ -271,6 +273,26 @@ final class MissRecorder {
             } else if (sinceUs != null
                     && sinceUs > LineHistory.EVER_US + 1
                     && atUs - sinceUs >= Math.max(dwellUs, MatchTimeline.BLUR_US)) {
+                return true;
+            } else {
+                sinceUs = null;
+            }
+        }
+        return false;
+    }
+
+    /** A reading is put after the one before it, even if that was dated by a guess. The other lines may have held and ended in between. */
+    private boolean wasPutOffPastAMatch(LineHistory track) {
+        long stepUs = track.last().atUs();
+        long fromUs = timeline.putOffFromUs(stepUs).orElse(stepUs);
+        if (track.mayHold(track.at(stepUs - 1))) {
+            return false;
+        }
+        Long sinceUs = null;
+        for (long atUs : timeline.truth.times(fromUs, stepUs)) {
+            if (timeline.truth.mayHold(atUs, other -> other.bag().equals(track.bag()) || other.isForgottenAt(atUs))) {
+                sinceUs = sinceUs != null ? sinceUs : Long.valueOf(atUs);
+            } else if (sinceUs != null && atUs - sinceUs >= Math.max(dwellUs, MatchTimeline.BLUR_US)) {
                 return true;
             } else {
                 sinceUs = null;
@@ -447,6 +469,9 @@ final class MissRecorder {
         boolean isSettledAfter = history.settledWithin(takeover.atUs(), takeover.untilUs()) != null;
         if (!isSettledBefore
                 && (stage != Stage.MAY_WAIT || (isSettledAfter && takeover.before() == LineHistory.Watch.BLIND))) {
+            if (stage == Stage.MAY_WAIT && !takeover.carriers().isEmpty() && inquiries.awaitsCarrier(takeover, false)) {
+                return false;
+            }
             judgeWhatCameBefore(match, takeover);
         }
         if (isSettledAfter || !isSettledBefore) {
@@ -500,7 +525,8 @@ final class MissRecorder {
         long untilUs = takeover.before() == LineHistory.Watch.BLIND
                 ? takeover.joiner().at(takeover.atUs() - 1).atUs()
                 : takeover.atUs();
-        if (untilUs - timeline.beganUs(match) >= dwellUs) {
+        // A match that this leader found standing is dated by that, which may be after its sensor was last heard.
+        if (dwellUs == 0 || untilUs - timeline.beganUs(match) >= dwellUs) {
             doubt(takeover, "its match may have ended and begun again while ", !history.wasAttempted(match));
             history.settle(match.beginUs());
         }

@@ -16,7 +16,10 @@ import org.rouse.shard.state.ShardState;
 
 /** Reads a rule's match, timer, rest and alarms in the home that it leaves, and logs them in its next. */
 public final class MovingRules {
-    /** A home that is cut off cannot tell a lost edit from one that is in force. After this, or when the notice runs out, a rule fires again, marked as a possible repeat. */
+    /**
+     * A home that is cut off cannot tell a lost edit from one that is in force, so a rule that may have left stays stopped. Only a {@code safety}
+     * rule fires again, after this. Both homes then mark their firings as possible repeats.
+     */
     private static final long SAFETY_WAITS_US = 10_000_000;
 
     private MovingRules() {}
@@ -42,9 +45,7 @@ public final class MovingRules {
     }
 
     static long stopsUntilUs(RenameNotice notice, Rule rule) {
-        return rule.priority() == Priority.SAFETY
-                ? notice.getSinceSteadyUs() + SAFETY_WAITS_US
-                : notice.getUntilSteadyUs();
+        return rule.priority() == Priority.SAFETY ? notice.getSinceSteadyUs() + SAFETY_WAITS_US : Long.MAX_VALUE;
     }
 
     public static RuleProgress progressOf(LeaderContext context, long rule) {

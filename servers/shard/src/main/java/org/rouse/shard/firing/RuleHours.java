@@ -14,7 +14,7 @@ import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /** The lines of a rule's {@code when} that read the clock. A daily rule picks certain hours of the day. Rules that keep the same hours have equal schedules. */
-record RuleHours(List<Line.Seek> lines, boolean isDaily) {
+record RuleHours(List<Line.Seek> lines, boolean isDaily, boolean isTimed) {
     private static final Value HOUR = Value.of(ClockFace.HOUR);
 
     static RuleHours of(Rule rule) {
@@ -22,7 +22,8 @@ record RuleHours(List<Line.Seek> lines, boolean isDaily) {
                 .filter(line -> Names.CLOCK.equals(line.bag()))
                 .map(Line.Seek.class::cast)
                 .toList();
-        return new RuleHours(lines, lines.stream().anyMatch(line -> picksHours(line, rule)));
+        boolean isDaily = lines.stream().anyMatch(line -> picksHours(line, rule));
+        return new RuleHours(lines, isDaily, isDaily && !rule.dwell().isZero());
     }
 
     /** By a test of its own, or by a variable that another line gives or tests. */

@@ -15,6 +15,8 @@ import org.rouse.messages.proto.Inheritance;
 import org.rouse.messages.proto.RuleProgress;
 import org.rouse.rules.Derivation;
 import org.rouse.rules.Line;
+import org.rouse.rules.Priority;
+import org.rouse.rules.Rule;
 import org.rouse.tuples.Entry;
 
 /** Moves what a shard knows of the rules and derived bags that a new plan calls by other names. The catalog has said which they are. */
@@ -63,10 +65,30 @@ public final class Inheritances {
             untouched.removeAll(rulesIn(inheritance));
             state.pasts.keepOnly(untouched);
         }
+        followArrivals(state, inheritance, next);
         // The leader dates them in the same entry.
         inheritance.getArrivalsList().stream()
                 .filter(RuleProgress::hasRestedForUs)
                 .forEach(arrival -> state.rests.put(arrival.getRule(), ShardState.UNDATED));
+    }
+
+    /** A rule that takes a tuple cannot repeat a firing. */
+    private static void followArrivals(ShardState state, Inheritance inheritance, Plan next) {
+        List<Long> renamed = inheritance.getRulesList().stream()
+                .filter(heir -> state.arrivedRules.contains(heir.getFrom()))
+                .map(Inheritance.OfRule::getTo)
+                .toList();
+        state.arrivedRules.removeAll(rulesIn(inheritance));
+        state.arrivedRules.addAll(renamed);
+        for (RuleProgress arrival : state.factVersion >= 6 ? inheritance.getArrivalsList() : List.<RuleProgress>of()) {
+            Rule rule = next.rules().get(arrival.getRule());
+            if (rule != null
+                    && rule.priority() == Priority.SAFETY
+                    && rule.firesOnMatches()
+                    && !Lists.any(rule.when(), line -> line.is(Line.Verb.GET))) {
+                state.arrivedRules.add(arrival.getRule());
+            }
+        }
     }
 
     /** The tuples that each heir among the bags is to start with. Call it while the bags are still those of the old plan. */

@@ -46,6 +46,7 @@ final class Installation {
         List.of(Names.CLOCK, Names.ALARMS, plan.health())
                 .forEach(bag -> state.shardBags.bags.putIfAbsent(bag, new IndexedBag()));
         state.rests.keySet().retainAll(plan.rules().keySet());
+        state.arrivedRules.retainAll(plan.rules().keySet());
         state.moments.keySet().retainAll(plan.rules().keySet());
         state.cascades.keySet().retainAll(plan.rules().keySet());
         state.heldUp

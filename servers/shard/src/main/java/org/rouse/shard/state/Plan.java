@@ -25,6 +25,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.WeeklySchedule;
 import org.rouse.rules.matching.Alternatives;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -39,6 +40,7 @@ public final class Plan {
     private final Map<String, List<String>> letInputs;
     private final Map<List<String>, FarReading> farReadings = new HashMap<>();
     private final Set<String> stores;
+    private final Map<String, Derivation> farSchedules = new HashMap<>();
     private final Set<String> exported;
     private final Set<String> watchedAcrossBuildings;
     private final Set<String> farAlternatives = new HashSet<>();
@@ -89,6 +91,8 @@ public final class Plan {
         source.getBagsList().stream()
                 .filter(StoreBagSpec::hasDerivation)
                 .forEach(bag -> derivations.put(bag.getName().intern(), Derivations.read(bag.getDerivation())));
+        source.getFarSchedulesList()
+                .forEach(bag -> farSchedules.put(bag.getName(), Derivations.read(bag.getDerivation())));
         letInputs = source.getLetInputsList().stream()
                 .collect(Collectors.toMap(LetInputs::getRule, LetInputs::getVariablesList));
         source.getFarReadingsList().forEach(far -> farReadings.put(List.of(far.getBag(), far.getPoint()), far));
@@ -222,6 +226,11 @@ public final class Plan {
 
     public boolean imports(String bag) {
         return imported.getOrDefault(Names.building(bag), Set.of()).contains(bag);
+    }
+
+    /** Null unless the bag is a schedule of this building, or of another that a timed rule reads. */
+    public @Nullable WeeklySchedule schedule(String bag) {
+        return (owns(bag) ? derivations : farSchedules).get(bag) instanceof WeeklySchedule schedule ? schedule : null;
     }
 
     /** The index of the device's point that this first field of a tuple names, or -1. */

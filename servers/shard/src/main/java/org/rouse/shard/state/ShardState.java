@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +50,7 @@ public final class ShardState {
     /** When each rule with {@code at most every} last committed, on the steady clock. */
     final Map<Long, Long> rests = new LinkedHashMap<>();
 
+    final Set<Long> arrivedRules = new LinkedHashSet<>();
     final Map<Long, Moment> moments = new LinkedHashMap<>();
     final Map<Long, Cascade> cascades = new LinkedHashMap<>();
     final Map<Long, HeldUp> heldUp = new LinkedHashMap<>();
@@ -276,6 +278,11 @@ public final class ShardState {
 
     public @Nullable Moment lastMoment(long rule) {
         return moments.get(rule);
+    }
+
+    /** Whether it is a {@code safety} rule that has not fired since it came from another home, which may have gone on running it. */
+    public boolean hasJustArrived(long rule) {
+        return arrivedRules.contains(rule);
     }
 
     public FollowedBags copies() {

@@ -30,6 +30,7 @@ public final class StateImages {
                 .addAllCells(state.cells.values())
                 .addAllMarks(state.marks.values())
                 .addAllMoments(state.moments.values())
+                .addAllArrivedRules(state.arrivedRules)
                 .addAllCascades(state.cascades.values())
                 .addAllHeldUp(state.heldUp.values())
                 .addAllUndecided(state.undecided.values())
@@ -84,6 +85,7 @@ public final class StateImages {
         }
         image.getCellsList().forEach(served -> state.cells.put(served.getCell(), served));
         image.getMarksList().forEach(state::mark);
+        state.arrivedRules.addAll(image.getArrivedRulesList());
         image.getHeldUpList().forEach(held -> state.heldUp.put(held.getRule(), held));
         image.getMomentsList().forEach(moment -> state.moments.put(moment.getRule(), moment));
         image.getCascadesList().forEach(cascade -> state.cascades.put(cascade.getRule(), cascade));

@@ -111,6 +111,7 @@ final class TransactionFacts {
             }
             if (decided.hasMark()) {
                 state.mark(decided.getMark());
+                state.arrivedRules.remove(decided.getMark().getRule());
             }
             if (decided.getDeliveriesCount() > 0) {
                 state.deliveries.put(txn, decided.getDeliveriesList());

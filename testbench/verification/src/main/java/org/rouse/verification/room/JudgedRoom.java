@@ -3,6 +3,7 @@ package org.rouse.verification.room;
 import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 
+import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,8 +18,11 @@ import org.rouse.record.RecordLine;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
+import org.rouse.rules.WeeklySchedule;
+import org.rouse.scenario.Settings;
 import org.rouse.scenario.Stimulus;
 import org.rouse.site.Point;
+import org.rouse.site.Site;
 import org.rouse.tuples.Tuple;
 import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.Commit;
@@ -70,6 +74,7 @@ public final class JudgedRoom {
                     && lines.get(0).is(Line.Verb.GET)) {
                 event = source;
             } else if (!(source.is(Point.Role.SENSOR) || isSmallStore(source.bag()))
+                    || (!rule.dwell().isZero() && skipsMinutes(source.bag()))
                     || lines.stream().anyMatch(line -> line.is(Line.Verb.DROP))) {
                 return null;
             }
@@ -106,6 +111,18 @@ public final class JudgedRoom {
 
     private RoomReadings readings(Source source) {
         return new RoomReadings(history, requireNonNull(history.device(source.bag())), this::shownUs);
+    }
+
+    /** Whether it is a schedule, and summer time begins in the run. Its timers then go by the local time, as those on {@code clock} do. */
+    private boolean skipsMinutes(String bag) {
+        Site site = history.scenario().site();
+        Settings settings = history.scenario().settings();
+        ZoneOffsetTransition change = site.timeZone().getRules().nextTransition(settings.start());
+        return change != null
+                && change.isGap()
+                && change.getInstant().isBefore(settings.start().plus(settings.duration()))
+                && site.bags().stream()
+                        .anyMatch(each -> each.name().equals(bag) && each.derivation() instanceof WeeklySchedule);
     }
 
     private boolean isSmallStore(String name) {

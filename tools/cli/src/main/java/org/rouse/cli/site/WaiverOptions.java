@@ -33,7 +33,14 @@ final class WaiverOptions {
             description = "Go ahead even if this bag or device loses tuples. It may be a glob.")
     private List<String> dropTuples = new ArrayList<>();
 
+    // Lets a rename through after which rules fire again. It is off because that can restart what a person has stopped.
+    // Turn it on to put mixed-up hardware ids right. No gain was measured. See journal/bug-swapped-rooms-fire-again.md.
+    @Option(
+            names = "--fire-again",
+            description = "Go ahead even if renamed devices make rules fire again for the matches that stand.")
+    private boolean firesAgain;
+
     Waivers waivers() {
-        return new Waivers(abandonsHolds, disarm, dropTuples);
+        return new Waivers(abandonsHolds, disarm, dropTuples, firesAgain);
     }
 }

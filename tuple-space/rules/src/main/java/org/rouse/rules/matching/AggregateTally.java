@@ -36,6 +36,10 @@ public final class AggregateTally {
         return true;
     }
 
+    public int counted() {
+        return readings.size();
+    }
+
     /** What its bag is to hold. */
     public List<Tuple> tuples() {
         Tuple counted = Tuple.point(Aggregate.COUNTED, Value.of(readings.size()));
