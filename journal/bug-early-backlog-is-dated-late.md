@@ -6,7 +6,6 @@
 
 **Cause.** Sample times never go back, and the gateway's start is a sample. So all the reports are dated at that start.
 
-**Open.** No fix has been tried. The gateway would have to number its start only with the first report, and date it so, which needs a device clock that reaches back before the process.
-After a reconnection the device must also stay `silent` until it reports, since a backlog can come at any time.
+**Fix.** Such a sample says how long before its date it was made, and limit alarms go by that. See [the design](mqtt-reports-go-by-their-time.md).
 
-**Tests.** The case of this name, as an expected failure.
+**Tests.** The case of this name, and `LateReportsTest.anExcursionBeforeTheGatewayListensAgainCountsAsItHappened`.

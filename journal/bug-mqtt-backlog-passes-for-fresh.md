@@ -10,6 +10,6 @@
 
 **Cost.** A bridge whose clock is slow by more than `mqtt_max_age_s` has only `silent` devices.
 
-**Still open.** A counter says nothing of age, so a late report and a prompt one are the same message. A site would have to name a second field, such as ChirpStack's `time`, and no column does.
+**Counters.** A late report with a counter and a prompt one are the same message. Rouse now goes by the time beside the counter, and shows `fault` if there is none. See [the design](mqtt-reports-go-by-their-time.md).
 
-**Test.** `MqttPortTest.aBacklogIsAsOldAsItsTimeStampsSay`. `MqttDevicesTest.aCountedReportThatABridgeDeliversLateIsNotFresh` is expected to fail.
+**Test.** `MqttPortTest.aBacklogIsAsOldAsItsTimeStampsSay` and `MqttDevicesTest.aCountedReportThatABridgeDeliversLateIsNotFresh`.

@@ -6,6 +6,6 @@
 
 **Cause.** The stamp is above the last one that the gateway saw.
 
-**Still open.** The message is byte for byte that of a device that has obeyed. Waiting for a second message would not help with a bridge that keeps its echoes, and an honest device may send only one. It cannot happen behind Zigbee2MQTT, where an echoing device is refused, or behind a bridge that does not echo.
+**Fix.** The message is byte for byte that of a device that has obeyed. So an actuator is sent nothing unless its bridge is known not to echo. See [the design](mqtt-reports-go-by-their-time.md).
 
-**Test.** `MqttDevicesTest.anEchoWithTheStampOfAReportThatWasMissedConfirmsNothing` is expected to fail.
+**Test.** `MqttPortTest.anActuatorIsBelievedOnlyBehindABridgeThatIsKnownNotToEcho`, and `MqttColumnsTest.anActuatorBehindABridgeOfNoKnownKindNeedsTheSitesWord`.

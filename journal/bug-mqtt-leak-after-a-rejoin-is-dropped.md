@@ -14,7 +14,7 @@ So does a live message from a bridge whose clock has been set back, whether or n
 
 **Cost.** A bridge that sends live reports before its backlog looks like one whose clock was set back. Each sensor that its backlog contradicts raises `fault` until its next report.
 
-**Tests.** The case of this name, and `MqttPortTest.aMessageThatMayBeNewEndsOnlyTheReadingsThatItContradicts`, `aSecondMessageUnderOneStampEndsTheReadingThatItContradicts` and `aMessageFromABridgeWhoseClockWasSetBackEndsTheReadingThatItContradicts`.
+The fix for a clock that is set back caused resent-mqtt-reports-stop-a-rule: a bridge sent dry and wet again, and the valve was still open 14 s later.
+Counters have since gone, and a resent message changes nothing. See [the design](mqtt-reports-go-by-their-time.md).
 
-**The fix for a clock that is set back causes resent-mqtt-reports-stop-a-rule,** which is open and has no test. In two runs of an independent test, a bridge sent dry and wet again, and the valve was still open 14 s later.
-The fix was kept, because the old bug hid a leak in silence and this one shows `fault`.
+**Tests.** The case of this name, and `MqttPortTest.aMessageThatMayBeNewEndsOnlyTheReadingsThatItContradicts` and `messagesThatComeAgainChangeNoReading`.

@@ -11,3 +11,5 @@
 **Cost.** Another client's command that a bridge echoes and keeps is an override even if the device never got it.
 
 **Test.** `MqttDevicesTest.aValveThatJoinsAgainClosedShowsAnOverride`, and the two tests after it.
+
+Release 0.5.0 replaced the guessing at echoes and counters, and its tests, with [another design](mqtt-reports-go-by-their-time.md).

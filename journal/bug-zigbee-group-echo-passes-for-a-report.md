@@ -9,3 +9,5 @@
 **Fix.** While any group echoes, no device counts as free of echoes, so a report needs a new stamp. A group that is mapped as a device is refused while it echoes.
 
 **Test.** `MqttPortTest.theEchoOfACommandToAZigbeeGroupIsNoReportOfItsMember`.
+
+Release 0.5.0 replaced the guessing at echoes and counters, and its tests, with [another design](mqtt-reports-go-by-their-time.md).

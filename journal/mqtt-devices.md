@@ -52,3 +52,5 @@ At first only 679 of the 1,000 joined. The guess was that subscribing one topic 
 The new gateway took 9 s to start and host them all, and the trial had published too early.
 
 An 0.3.0 coordinator takes such a row for a radio device with empty cells, so `rouse apply` puts the true reason in place of its refusal.
+
+Release 0.5.0 replaced the guessing at echoes and counters, and its tests, with [another design](mqtt-reports-go-by-their-time.md).

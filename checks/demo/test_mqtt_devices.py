@@ -1,11 +1,11 @@
 """examples/mqtt-valve on real processes and Mosquitto. The test plays the bridges, through Mosquitto's own clients."""
 
-import itertools
 import json
 import os
 import pwd
 import shutil
 import subprocess
+import time
 
 from by_hand import ClusterCase, kill
 from campus import MOSQUITTO, ROOT, until
@@ -13,6 +13,7 @@ from ports import free_port
 
 VALVE = "h/office/valve"
 STATE = "zigbee2mqtt/valve"
+INFO = "zigbee2mqtt/bridge/info"
 UPLINK = "application/1/device/0004a30b001c0530/event/up"
 PASSWORD = "a-secret-of-the-broker"
 
@@ -20,7 +21,7 @@ PASSWORD = "a-secret-of-the-broker"
 class MqttDevicesTest(ClusterCase):
     def setUp(self):
         super().setUp()
-        self.port, self.stamps = str(free_port()), itertools.count(1)
+        self.port = str(free_port())
         for command in ("openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out ca.pem -subj /CN=broker"
                         " -addext subjectAltName=IP:127.0.0.1", f"mosquitto_passwd -c -b users site {PASSWORD}"):
             subprocess.run(command.split(), cwd=self.folder, capture_output=True, check=True)
@@ -42,6 +43,7 @@ class MqttDevicesTest(ClusterCase):
         self.broker.printed("running")
         self.commands = self.start("commands", "mosquitto_sub", *self.login, "-t", STATE + "/set")
         self.broker.printed(f" {STATE}/set$")
+        self.configure(optimistic=False)
 
     def start_host(self):
         before = self.broker.text()
@@ -59,19 +61,17 @@ class MqttDevicesTest(ClusterCase):
         subprocess.run(["mosquitto_pub", *self.login, "-q", "1", "-t", topic, "-l", *["-r"] * retain], text=True,
                        input="".join(f"{payload}\n" for payload in payloads), cwd=self.folder, check=True)
 
-    def report(self, setpoint):
-        """Twice, since the first message after a break only gives the stamp."""
-        for _ in range(2):
-            self.last_seen = next(self.stamps)
-            self.echo(setpoint)
+    def report(self, setpoint, retain=False):
+        message = json.dumps({"occupied_heating_setpoint": setpoint, "running_state": "idle", "last_seen": time.time()})
+        self.publish(STATE, message, retain=retain)
+        return message
 
-    def echo(self, setpoint, retain=False):
-        self.publish(STATE, json.dumps({"occupied_heating_setpoint": setpoint, "running_state": "idle", "last_seen": self.last_seen}),
-                     retain=retain)
+    def configure(self, optimistic):
+        self.publish(INFO, json.dumps({"config": {"devices": {"0x01": {"friendly_name": "valve", "optimistic": optimistic}}}}), retain=True)
 
     def sense(self, ppm):
         """Once the store has this, the gateway has read all that was published before."""
-        self.publish(UPLINK, json.dumps({"fCnt": next(self.stamps), "object": {"co2": ppm}}))
+        self.publish(UPLINK, json.dumps({"time": time.time(), "object": {"co2": ppm}}))
         until(f"{ppm} ppm", lambda: self.tuples("h/office/co2") == [["ppm", ppm]])
 
     def part(self):
@@ -82,6 +82,7 @@ class MqttDevicesTest(ClusterCase):
     def test_a_command_is_pending_until_the_valve_itself_reports_it_through_a_killed_gateway_and_a_restarted_broker(self):
         self.assertEqual(self.rouse("plan", "site")["no_vote"], {"devices": ["h/office/co2", VALVE], "rules": ["air"]})
         self.assertEqual(self.rouse("txn", f'put {VALVE} ("setpoint", 30)', "--deadline-ms", "3000")["reason"], "unreachable")
+        earlier = json.dumps({"occupied_heating_setpoint": 24, "last_seen": time.time() - 5})
         self.report(21)
         self.await_joined(2)
         self.sense(1200)
@@ -99,9 +100,9 @@ class MqttDevicesTest(ClusterCase):
         self.start("txn", self.launcher, "txn", f'put {VALVE} ("setpoint", 24)', "--key", "turn-up", "--deadline-ms", "25000")
         self.commands.printed(":24}")
         kill(self.gateway)
-        self.echo(24, retain=True)
+        self.report(24, retain=True)
         self.start_host()
-        self.echo(24)
+        self.publish(STATE, earlier)
         self.sense(1202)
         self.assertIn(self.part(), ("pending", "overdue"))
 
@@ -111,13 +112,12 @@ class MqttDevicesTest(ClusterCase):
         self.await_subscriptions()
         self.report(16)
         self.commands.printed(":24}")
-        self.echo(24)
-        self.gateway.printed("is the bridge's echo")
-        self.report(24)
+        self.configure(optimistic=True)
+        self.gateway.printed("optimistic: false")
         self.sense(1203)
         self.assertIn(self.part(), ("pending", "overdue"))
 
-        self.report(20)
+        self.configure(optimistic=False)
         self.report(24)
         until("the part to be applied", lambda: self.part() == "applied")
         self.assertNotIn(PASSWORD, self.gateway.text() + json.dumps(self.rouse("status")))

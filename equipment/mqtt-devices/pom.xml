@@ -19,5 +19,9 @@
       <groupId>org.rouse</groupId>
       <artifactId>rouse-broker</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.rouse</groupId>
+      <artifactId>rouse-site</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -5,6 +5,7 @@ With --control it closes in the same way, but its counter goes on.
 
 import json
 import time
+from datetime import datetime, timezone
 
 from rig.case import CONTROL, say, until, verdict
 from rig.lab import Lab
@@ -24,7 +25,7 @@ lab.start("--mqtt-broker", BROKER)
 server = Client("server", DOWN, on=lambda _, command: valve.update(json.loads(command)["object"]))
 
 def uplink():
-    server.publish(UP, {"fCnt": valve["fCnt"], "object": {"position": valve["position"]}})
+    server.publish(UP, {"time": datetime.now(timezone.utc).isoformat(), "fCnt": valve["fCnt"], "object": {"position": valve["position"]}})
     valve["fCnt"] += 1
     time.sleep(1)
     return True

@@ -24,8 +24,8 @@ public interface BrokerLink {
         public void unsubscribe(String topic) {}
 
         @Override
-        public void publish(String topic, byte[] payload, Consumer<Optional<String>> refusal) {
-            refusal.accept(outage());
+        public void publish(String topic, byte[] payload, Consumer<Delivery> then) {
+            then.accept(new Denied(outage().orElseThrow()));
         }
     };
 
@@ -41,7 +41,19 @@ public interface BrokerLink {
     void unsubscribe(String topic);
 
     /** The message is not retained, and is lost with its connection. Any thread may tell how it ended. */
-    void publish(String topic, byte[] payload, Consumer<Optional<String>> refusal);
+    void publish(String topic, byte[] payload, Consumer<Delivery> then);
+
+    /** What the broker made of a message. */
+    sealed interface Delivery {}
+
+    /** Somebody may have got it. */
+    record Passed() implements Delivery {}
+
+    /** Nobody is subscribed to its topic. */
+    record ToNobody() implements Delivery {}
+
+    /** The broker does not take it. */
+    record Denied(String why) implements Delivery {}
 
     /** Takes a topic's messages in their order, on any thread. */
     interface Receiver {

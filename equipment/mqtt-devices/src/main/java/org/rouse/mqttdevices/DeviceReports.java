@@ -5,146 +5,126 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.MqttSpec;
 import org.rouse.proxy.ReportQueue;
 import org.rouse.tuples.Value;
 
 /**
- * What a device itself has reported, sifted from all that appears on its state topic.
+ * What a device itself has reported, sifted from all that appears on its state topic. Order and age come from the time in each message.
  *
  * <ol>
- *   <li>A retained message is never a report.
- *   <li>A message is one if its stamp is above that of the message before it.
- *   <li>After a gap the message before is unknown, so the stamp must be the present time. A counter will do only for a device that
- *       takes no commands, since nothing of that is echoed. The stamp counts for the next message either way.
- *   <li>A bridge that keeps a device's state puts an echoed value into all its later messages. So such a value may be an echo
- *       until a report has another, or shows that the bridge keeps no state by lacking the field. A counter that falls is no echo.
- *   <li>From a bridge that says that it repeats a cache, a field counts only if it differs from that of the message before.
- *   <li>A message that is no report but may be newer than the last ends each sensor's reading that it contradicts.
+ *   <li>The newest stamp wins, and the last message under it. A report is as old as its stamp.
+ *   <li>A message that has come before changes nothing.
+ *   <li>A message that is retained, has no time, or has an older one, is no report. It may be newer all the same, so it ends each sensor's
+ *       reading that it contradicts.
+ *   <li>From a bridge that may repeat a cache, a field counts only if it differs from that of the message before.
+ *   <li>An actuator's field counts only in a report that was made after its command, and after the gateway began to listen.
  * </ol>
  */
 final class DeviceReports {
     private static final int LARGEST_REPORT_BYTES = 65_536;
 
+    /** How far the clocks of a bridge and a gateway may differ, with a message's way between them. */
+    private static final long CLOCK_SLACK_US = 2_000_000;
+
     private final MqttSpec spec;
     private final List<String> stampSteps;
     private final List<MappedField> fields;
+    private final long listensSinceUs;
+    private final SeenMessages seen = new SeenMessages();
     private final Map<Integer, Dated> reported = new HashMap<>();
-    /** The last value of each point in any live message with a stamp. */
+    private final Map<Integer, Long> commandedUs = new HashMap<>();
+    /** The last value of each point in any report. */
     private final Map<Integer, Value> published = new HashMap<>();
 
-    private final Map<Integer, Value> echoed = new HashMap<>();
+    /** The same, since the last message that may have been missed. */
+    private final Map<Integer, Value> justBefore = new HashMap<>();
 
-    /** The fields of the last message, if it was live and could be read. */
-    private Map<Integer, Value> justBefore = Map.of();
+    /** The first message under the newest stamp. */
+    private ReportQueue.@Nullable Stamp newest;
 
-    private Map<Integer, Value> lastBelieved = Map.of();
-
-    /** Null after a gap. */
-    private @Nullable ReportStamp previous;
-    /** That of the last report, or of the first message if none has followed. */
-    private @Nullable ReportStamp newest;
+    /** How far the bridge's clock has been seen ahead, since it was last right. */
+    private long aheadUs;
 
     private long heardUs;
     private long count;
 
-    private record Dated(Value value, long atUs, boolean mayBeAnEcho) {}
+    private record Dated(Value value, long atUs) {}
 
-    /** What a message turned out to be. */
+    /**
+     * What a message turned out to be.
+     *
+     * @param believed the fields that count
+     * @param stamp null if it is no report, or bears no time
+     */
+    record Verdict(Kind kind, Map<Integer, Value> believed, ReportQueue.@Nullable Stamp stamp) {
+        private Verdict(Kind kind) {
+            this(kind, Map.of(), null);
+        }
+    }
+
+    /** The first three are reports. */
     enum Kind {
         REPORT,
-        /** The bridge has put a command among the state that it keeps. */
-        KEPT_ECHO,
-        /** It may be a report, which only the next message's stamp could have shown. */
-        FIRST,
-        /** A report in which some field may be from the bridge's cache. */
+        /** Some field may be from the bridge's cache. */
         PARTLY_CACHED,
+        /** Its stamp is too early for it to say where an actuator stands. */
+        BEFORE_A_COMMAND,
+        /** It was held up, or the bridge's clock is wrong. */
+        OUT_OF_ORDER,
+        /** Its stamp is a counter. */
+        UNTIMED,
         UNSTAMPED,
         REPEAT
     }
 
-    DeviceReports(MqttSpec spec, List<MappedField> fields) {
+    DeviceReports(MqttSpec spec, List<MappedField> fields, long nowUs) {
         this.spec = spec;
         this.fields = fields;
         stampSteps = JsonFields.steps(spec.getStamp());
+        listensSinceUs = nowUs;
     }
 
-    /** A bad message changes no reading. */
-    Kind take(TopicInbox.Message message, long atUs, long nowUs, long wallUs, ZigbeeSettings.Stated bridge)
+    /** The message may have come as early as {@code atUs}. A bad one changes no reading. */
+    Verdict take(TopicInbox.Message message, long atUs, long nowUs, long wallUs, BridgeHabits bridge)
             throws BadPayloadException {
-        boolean neverEchoes = bridge.neverEchoes();
-        ReportStamp before = message.followsGap() ? null : previous;
-        // A message that cannot be read may have had a stamp.
-        previous = null;
-        Map<Integer, Value> earlier = message.followsGap() ? Map.of() : justBefore;
-        justBefore = Map.of();
+        if (message.followsGap()) {
+            justBefore.clear();
+        }
         if (message.retained() && reported.isEmpty()) {
-            return Kind.REPEAT;
+            return new Verdict(Kind.REPEAT);
         }
         if (message.payload().size() > LARGEST_REPORT_BYTES) {
             throw new BadPayloadException("it has more than " + LARGEST_REPORT_BYTES + " bytes");
         }
         JsonNode root = JsonFields.parse(message.payload());
-        JsonNode stamped = JsonFields.at(root, stampSteps);
-        ReportStamp stamp = spec.getStamp().isEmpty() || stamped.isMissingNode() || stamped.isNull()
-                ? null
-                : ReportStamp.of(stamped, spec.getStamp());
-        if (message.retained()) {
-            endWhatIsContradicted(stamp, values(root));
-            return Kind.REPEAT;
-        }
-        previous = stamp == null ? before : stamp;
         Map<Integer, Value> values = values(root);
-        Kind kind;
-        if (spec.getStamp().isEmpty() || (stamp != null && isNew(stamp, before, wallUs))) {
-            newest = stamp;
-            heardUs = Math.min(atUs, nowUs - (stamp == null ? 0 : stamp.ageUs(wallUs)));
-            count++;
-            echoed.entrySet().removeIf(echo -> neverEchoes || !echo.getValue().equals(values.get(echo.getKey())));
-            kind = bridge.caches() ? believeChanges(earlier, values) : believe(values);
-        } else if (stamp == null) {
-            kind = Kind.UNSTAMPED;
-        } else if (neverEchoes && count > 0 && stamp.equals(newest)) {
-            // Two transmissions may fall into one tick of a coarse stamp.
-            Map<Integer, Value> changed = new HashMap<>(values);
-            changed.entrySet().removeAll(published.entrySet());
-            kind = bridge.caches() ? believeChanges(earlier, changed) : believe(changed);
-        } else if (before == null && !stamp.equals(newest)) {
-            newest = newest == null ? stamp : newest;
-            kind = Kind.FIRST;
-        } else if (before != null && !stamp.equals(before) && (!stamp.isTime() || stamp.isPresent(wallUs))) {
-            // The device has joined again, or the clock has been put right.
-            kind = Kind.FIRST;
-            endReadingsOtherThan(values);
-        } else {
-            kind = noteEchoes(values);
-            // It may be a second transmission in one tick of the stamp, or the first after a join or a step of the
-            // clock.
-            endReadingsOtherThan(values);
+        if (spec.getStamp().isEmpty()) {
+            return message.retained() ? doubt(Kind.REPEAT, values) : believe(values, atUs, null, bridge);
         }
-        if (kind == Kind.FIRST && before == null) {
-            endReadingsOtherThan(values);
+        JsonNode stamp = JsonFields.at(root, stampSteps);
+        if (stamp.isMissingNode() || stamp.isNull()) {
+            return new Verdict(Kind.UNSTAMPED);
         }
-        justBefore = values;
-        if (stamp != null) {
-            published.putAll(values);
+        OptionalLong timeMs = ReportTime.of(root, stamp, spec.getStamp());
+        if (timeMs.isEmpty()) {
+            return doubt(Kind.UNTIMED, values);
         }
-        return kind;
-    }
-
-    /** The fields that counted in the last report. */
-    Map<Integer, Value> lastBelieved() {
-        return lastBelieved;
-    }
-
-    /** The time of the report that has just come, or null if it bore none. */
-    ReportQueue.@Nullable Stamp lastStamp(long nowUs, long wallUs) {
-        if (newest == null || !newest.isTime()) {
-            return null;
+        long saysUs = 1_000 * timeMs.getAsLong();
+        ReportQueue.Stamp came = new ReportQueue.Stamp(saysUs, nowUs, wallUs - saysUs);
+        if (message.retained()) {
+            return newest == null || saysUs >= newest.saysUs() ? doubt(Kind.REPEAT, values) : new Verdict(Kind.REPEAT);
         }
-        long saysUs = 1_000 * Math.max(0, Math.min(newest.number(), Long.MAX_VALUE / 4_000));
-        return new ReportQueue.Stamp(saysUs, nowUs, wallUs - saysUs);
+        boolean isNew = seen.add(timeMs.getAsLong(), values);
+        if (newest != null && saysUs == newest.saysUs()) {
+            // A door may open, close and open within one second of a coarse stamp.
+            return isNew || (saysUs % 1_000_000 == 0 && nowUs - newest.cameUs() <= CLOCK_SLACK_US)
+                    ? takeAnother(values, newest, nowUs, bridge)
+                    : new Verdict(Kind.REPEAT);
+        }
+        return isNew ? takeFirst(values, came, atUs, bridge) : new Verdict(Kind.REPEAT);
     }
 
     /** How many reports there have been. */
@@ -158,49 +138,82 @@ final class DeviceReports {
 
     /** Each point has its own age, since a report need not have them all. */
     Optional<Value> reading(int point, long nowUs) {
-        return last(point, nowUs).filter(dated -> !dated.mayBeAnEcho).map(Dated::value);
+        return Optional.ofNullable(reported.get(point))
+                .filter(dated -> isYoung(dated.atUs, nowUs))
+                .map(Dated::value);
     }
 
-    /** What the last report had in place of a reading. */
-    Optional<Value> possibleEcho(int point, long nowUs) {
-        return last(point, nowUs).filter(Dated::mayBeAnEcho).map(Dated::value);
-    }
-
-    /** Only a later report will count for the point. */
-    void forget(int point) {
+    /** Only a later report will count for the actuator. */
+    void commanded(int point, long nowUs) {
         reported.remove(point);
+        commandedUs.put(point, nowUs);
     }
 
-    private Optional<Dated> last(int point, long nowUs) {
-        return Optional.ofNullable(reported.get(point)).filter(dated -> isYoung(dated.atUs, nowUs));
-    }
-
-    private boolean isYoung(long atUs, long nowUs) {
-        return nowUs - atUs <= spec.getMaxAgeMs() * 1_000;
-    }
-
-    private boolean isNew(ReportStamp stamp, @Nullable ReportStamp before, long wallUs) {
-        if (stamp.equals(newest)) {
-            return false;
+    /** The first message under its stamp. */
+    private Verdict takeFirst(Map<Integer, Value> values, ReportQueue.Stamp stamp, long atUs, BridgeHabits bridge) {
+        boolean isPresent = Math.abs(stamp.ageUs()) <= CLOCK_SLACK_US;
+        long wallUs = stamp.saysUs() + stamp.ageUs();
+        boolean isPutRight = isPresent && newest != null && newest.saysUs() > wallUs + CLOCK_SLACK_US;
+        if (newest != null && stamp.saysUs() < newest.saysUs() && !isPutRight) {
+            return doubt(Kind.OUT_OF_ORDER, values);
         }
-        if (before == null) {
-            return stamp.isTime()
-                    ? stamp.isPresent(wallUs)
-                    : spec.getCommandTopic().isEmpty();
-        }
-        // A counter starts again when its device joins, and a clock is set back only to the present.
-        boolean isOld =
-                stamp.isTime() && newest != null && stamp.number() < newest.number() && !stamp.isPresent(wallUs);
-        return stamp.number() > before.number() && !isOld;
+        // Under a clock that is ahead, only an earlier stamp shows that this is no old state that the bridge repeats.
+        boolean isUnproven = newest == null && stamp.ageUs() < -CLOCK_SLACK_US;
+        newest = stamp;
+        aheadUs = isPresent ? 0 : Math.max(aheadUs, -stamp.ageUs());
+        long madeUs = stamp.cameUs() - Math.max(0, stamp.ageUs() + aheadUs);
+        return isUnproven ? doubt(Kind.OUT_OF_ORDER, values) : believe(values, Math.min(atUs, madeUs), stamp, bridge);
     }
 
-    private void endWhatIsContradicted(@Nullable ReportStamp stamp, Map<Integer, Value> values) {
-        boolean mayBeNewer = (stamp == null || newest == null)
-                ? spec.getStamp().isEmpty()
-                : stamp.isTime() ? stamp.number() > newest.number() : !stamp.equals(newest);
-        if (mayBeNewer) {
+    /** A second transmission in one tick, or news of the bridge's own, such as a room's vacancy. It is dated now, and is no sign of life. */
+    private Verdict takeAnother(Map<Integer, Value> values, ReportQueue.Stamp first, long nowUs, BridgeHabits bridge) {
+        if (count == 0) {
+            return new Verdict(Kind.REPEAT);
+        }
+        Map<Integer, Value> news = new HashMap<>();
+        Map<Integer, Value> mayBeEchoes = new HashMap<>();
+        values.forEach((point, value) -> {
+            if (bridge.echo().apply(fields.get(point)).isPresent()) {
+                mayBeEchoes.put(point, value);
+            } else if (bridge.isVerbatim() || !value.equals(published.get(point))) {
+                news.put(point, value);
+            }
+        });
+        endReadingsOtherThan(mayBeEchoes);
+        long laterUs = nowUs - first.cameUs();
+        return believe(news, heardUs, new ReportQueue.Stamp(first.saysUs() + laterUs, nowUs, first.ageUs()), bridge);
+    }
+
+    private Verdict believe(
+            Map<Integer, Value> values, long madeUs, ReportQueue.@Nullable Stamp stamp, BridgeHabits bridge) {
+        count++;
+        heardUs = madeUs;
+        Map<Integer, Value> believed = new HashMap<>(values);
+        Kind kind = Kind.REPORT;
+        if (bridge.cache().isPresent()) {
+            // A change that came during a gap has no known age, but it ends the reading before it.
             endReadingsOtherThan(values);
+            if (believed.entrySet().removeIf(each -> each.getValue()
+                    .equals(justBefore.getOrDefault(each.getKey(), each.getValue())))) {
+                kind = Kind.PARTLY_CACHED;
+            }
         }
+        long latestUs = madeUs + (stamp == null ? 0 : CLOCK_SLACK_US);
+        if (believed.keySet()
+                .removeIf(point ->
+                        fields.get(point).isActuator() && latestUs < commandedUs.getOrDefault(point, listensSinceUs))) {
+            kind = Kind.BEFORE_A_COMMAND;
+        }
+        believed.forEach((point, value) -> reported.put(point, new Dated(value, madeUs)));
+        published.putAll(values);
+        justBefore.putAll(values);
+        return new Verdict(kind, believed, stamp);
+    }
+
+    private Verdict doubt(Kind kind, Map<Integer, Value> values) {
+        justBefore.clear();
+        endReadingsOtherThan(values);
+        return new Verdict(kind);
     }
 
     private void endReadingsOtherThan(Map<Integer, Value> values) {
@@ -210,35 +223,8 @@ final class DeviceReports {
                         && !each.getValue().value.equals(values.get(each.getKey())));
     }
 
-    private Kind believe(Map<Integer, Value> values) {
-        lastBelieved = values;
-        values.forEach((point, value) -> reported.put(point, new Dated(value, heardUs, echoed.containsKey(point))));
-        return Kind.REPORT;
-    }
-
-    private Kind believeChanges(Map<Integer, Value> earlier, Map<Integer, Value> values) {
-        Map<Integer, Value> changed = new HashMap<>(values);
-        changed.entrySet()
-                .removeIf(each -> each.getValue().equals(earlier.getOrDefault(each.getKey(), each.getValue())));
-        // A change that came during a gap has no known age, but it ends the reading before it.
-        reported.entrySet()
-                .removeIf(each ->
-                        !each.getValue().value.equals(values.getOrDefault(each.getKey(), each.getValue().value)));
-        Kind kind = believe(changed);
-        return changed.equals(values) ? kind : Kind.PARTLY_CACHED;
-    }
-
-    private Kind noteEchoes(Map<Integer, Value> values) {
-        Kind kind = Kind.REPEAT;
-        if (values.keySet().containsAll(published.keySet())) {
-            for (Map.Entry<Integer, Value> each : values.entrySet()) {
-                if (fields.get(each.getKey()).isActuator() && !each.getValue().equals(published.get(each.getKey()))) {
-                    echoed.put(each.getKey(), each.getValue());
-                    kind = Kind.KEPT_ECHO;
-                }
-            }
-        }
-        return kind;
+    private boolean isYoung(long atUs, long nowUs) {
+        return nowUs - atUs <= spec.getMaxAgeMs() * 1_000;
     }
 
     private Map<Integer, Value> values(JsonNode root) throws BadPayloadException {

@@ -32,12 +32,16 @@ final class JsonFields {
     private JsonFields() {}
 
     static JsonNode parse(ByteString payload) throws BadPayloadException {
+        JsonNode root = parseAny(payload);
+        if (!root.isObject()) {
+            throw new BadPayloadException("it is not a JSON object");
+        }
+        return root;
+    }
+
+    static JsonNode parseAny(ByteString payload) throws BadPayloadException {
         try {
-            JsonNode root = MAPPER.readTree(payload.newInput());
-            if (!root.isObject()) {
-                throw new BadPayloadException("it is not a JSON object");
-            }
-            return root;
+            return MAPPER.readTree(payload.newInput());
         } catch (IOException | NumberFormatException malformed) {
             throw new BadPayloadException(
                     "it is not well-formed JSON, or has a field twice: " + Names.quoted(payload.toStringUtf8()));

@@ -21,13 +21,13 @@ public final class MqttAdapter implements Adapter {
     private final BrokerLink link;
     private final Loop loop;
     private final StateTopics topics;
-    private final ZigbeeSettings zigbee;
+    private final ZigbeeBridges zigbee;
 
     public MqttAdapter(BrokerLink link, Loop loop) {
         this.link = link;
         this.loop = loop;
         topics = new StateTopics(link, loop);
-        zigbee = new ZigbeeSettings(link, loop);
+        zigbee = new ZigbeeBridges(topics);
     }
 
     @Override

@@ -20,6 +20,7 @@ import org.rouse.messages.proto.MqttSpec;
 import org.rouse.platform.Loop;
 import org.rouse.proxy.Port;
 import org.rouse.proxy.ReportQueue;
+import org.rouse.site.MqttBridge;
 import org.rouse.tuples.Value;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,18 +30,21 @@ final class MqttPort implements Port {
     private static final Logger LOG = LoggerFactory.getLogger(MqttPort.class);
     private static final long BROKER_TIMEOUT_US = 1_000_000;
     private static final long COMPLAIN_EVERY_US = 60_000_000;
-    private static final String CACHES =
-            "Zigbee2MQTT repeats old values as if they were new; set cache_state: false under advanced there";
+    private static final String WRONG_TIME = "it was held up, or the clock of the bridge or of this gateway is wrong";
+    private static final String UNTIMED =
+            "a counter tells no report's age; name the field that has the time of the report as its mqtt_stamp,"
+                    + " or write none there if its bridge never holds a message up or repeats one";
 
     private final String name;
     private final MqttSpec spec;
     private final List<MappedField> fields;
     private final BrokerLink link;
-    private final ZigbeeSettings zigbee;
+    private final MqttBridge kind;
+    private final ZigbeeBridges zigbee;
     private final Loop loop;
     private final DeviceReports reports;
     private final Runnable unfollow;
-    private final Map<Integer, Sent> sent = new HashMap<>();
+    private final SentCommands sent = new SentCommands();
     private final Map<String, Long> complainedUs = new HashMap<>();
     private final ReportQueue queue = new ReportQueue();
     /** What each sensor will show once the queue has been taken. */
@@ -50,17 +54,15 @@ final class MqttPort implements Port {
     private long heardOnConnection = -1;
     private long requests;
     private long answered;
+    private boolean isUntimed;
     private boolean closed;
-
-    /** A command, with how many reports there had been before it. */
-    private record Sent(Value value, long reports, long connection) {}
 
     MqttPort(
             DeviceSpec device,
             List<MappedField> fields,
             BrokerLink link,
             StateTopics topics,
-            ZigbeeSettings zigbee,
+            ZigbeeBridges zigbee,
             Loop loop) {
         name = device.getName();
         spec = device.getMqtt();
@@ -68,8 +70,11 @@ final class MqttPort implements Port {
         this.link = link;
         this.zigbee = zigbee;
         this.loop = loop;
-        reports = new DeviceReports(spec, fields);
-        zigbee.watch(spec);
+        reports = new DeviceReports(spec, fields, loop.nowUs());
+        kind = MqttBridge.of(spec.getStateTopic(), spec.getStamp(), spec.getVerbatim());
+        if (kind == MqttBridge.ZIGBEE2MQTT) {
+            zigbee.watch(spec);
+        }
         unfollow = topics.follow(spec.getStateTopic(), this::take);
     }
 
@@ -84,38 +89,62 @@ final class MqttPort implements Port {
         loop.execute(() -> answer(request, then, readings(batch)));
     }
 
-    /**
-     * A bridge queues commands for a sleeping device, which may take one at each wake. So a command goes out again only after a report
-     * or a break of the connection, and its repeats never pile up before the next.
-     */
     @Override
     public void write(int point, Value value, Urgency urgency, long untilUs, Consumer<Reply> then) {
         long request = ++requests;
-        Sent command = new Sent(value, reports.count(), link.connection());
         Optional<Reply> unsent = loop.nowUs() > untilUs
                 ? Optional.of(new NotSent())
                 : link.outage().map(Unanswered::new);
-        if (unsent.isPresent() || command.equals(sent.put(point, command))) {
+        boolean isRepeat = sent.isAwaited(point, value);
+        SentCommands.Way way = new SentCommands.Way(
+                link.connection(), kind == MqttBridge.ZIGBEE2MQTT ? zigbee.announcements(spec.getStateTopic()) : 0);
+        if (unsent.isPresent() || !sent.send(point, value, way, reports.count())) {
             loop.execute(() -> answer(request, then, unsent.orElse(new Accepted(true))));
             return;
         }
-        reports.forget(point);
+        if (!isRepeat) {
+            reports.commanded(point, loop.nowUs());
+        }
         Loop.Timer late = loop.after(BROKER_TIMEOUT_US, () -> answer(request, then, new Accepted(true)));
         link.publish(
                 spec.getCommandTopic(),
                 payload(fields.get(point), value),
-                refusal -> loop.execute(() -> {
+                delivery -> loop.execute(() -> {
                     late.cancel();
-                    if (refusal.isPresent()) {
-                        sent.remove(point, command);
-                    }
-                    answer(
-                            request,
-                            then,
-                            refusal.<Reply>map(why -> new Refused(
-                                            "the broker does not take it on " + spec.getCommandTopic() + ": " + why))
-                                    .orElse(new Accepted(true)));
+                    answer(request, then, delivered(point, value, delivery));
                 }));
+    }
+
+    private Reply delivered(int point, Value value, BrokerLink.Delivery delivery) {
+        if (delivery instanceof BrokerLink.Passed) {
+            askForAReport(fields.get(point));
+            return new Accepted(true);
+        }
+        sent.lost(point, value);
+        if (delivery instanceof BrokerLink.Denied denied) {
+            return new Refused("the broker does not take it on " + spec.getCommandTopic() + ": " + denied.why());
+        }
+        complain(spec.getCommandTopic(), "has reached nobody", "its bridge is away, so it is repeated");
+        return new Accepted(true);
+    }
+
+    /** A Zigbee device reports changes, so one that has the value already would not confirm it for hours. */
+    private void askForAReport(MappedField field) {
+        if (kind != MqttBridge.ZIGBEE2MQTT || closed) {
+            return;
+        }
+        String topic = spec.getStateTopic() + "/get";
+        JsonNode question = JsonFields.with(MissingNode.getInstance(), field.steps(), Value.of(""));
+        link.publish(topic, question.toString().getBytes(UTF_8), delivery -> {
+            if (delivery instanceof BrokerLink.Denied denied) {
+                loop.execute(
+                        () -> complain(
+                                topic,
+                                "is refused",
+                                denied.why()
+                                        + "; let the gateway publish there, or a command that moves nothing waits for the device's next report"));
+            }
+        });
     }
 
     @Override
@@ -151,30 +180,28 @@ final class MqttPort implements Port {
 
     private Reply readings(List<Integer> batch) {
         Optional<String> outage = link.outage();
+        if (outage.isEmpty() && isUntimed && !reports.isHeard(loop.nowUs())) {
+            return new Refused(UNTIMED);
+        }
         if (outage.isPresent() || !reports.isHeard(loop.nowUs())) {
             return new Unanswered(outage.orElseGet(() -> "it has not reported on " + spec.getStateTopic()
                     + (reports.count() == 0 ? " yet" : " within its mqtt_max_age_s, by this gateway's clock")));
         }
         Map<Integer, Value> byPoint = new HashMap<>();
-        Map<Integer, Value> mayBeEchoes = new HashMap<>();
-        ZigbeeSettings.Stated bridge = zigbee.of(spec.getStateTopic());
+        BridgeHabits bridge = habits();
         for (int point : batch) {
             MappedField field = fields.get(point);
-            if (field.isActuator() && bridge.echoes()) {
-                return new Refused(
-                        "Zigbee2MQTT publishes its commands as if they were its state; give it the option optimistic: false there");
+            Optional<String> objection = field.isActuator() ? bridge.objectionTo(field) : Optional.empty();
+            if (objection.isPresent()) {
+                return new Refused(objection.get());
             }
-            if (field.isActuator() && bridge.caches()) {
-                return new Refused(CACHES);
-            }
-            reports.possibleEcho(point, loop.nowUs()).ifPresent(value -> mayBeEchoes.put(point, value));
             reports.reading(point, loop.nowUs())
                     .or(() -> field.isActuator() ? Optional.empty() : Optional.of(field.noReading()))
                     .ifPresent(value -> byPoint.put(point, value));
         }
         queued.entrySet()
                 .removeIf(each -> !each.getValue().equals(byPoint.getOrDefault(each.getKey(), each.getValue())));
-        return new Readings(byPoint, Map.of(), mayBeEchoes);
+        return new Readings(byPoint);
     }
 
     private byte[] payload(MappedField field, Value value) {
@@ -197,45 +224,67 @@ final class MqttPort implements Port {
             queue.lose();
         }
         heardOnConnection = link.connection();
+        String topic = spec.getStateTopic();
         try {
-            switch (reports.take(message, atUs, loop.nowUs(), loop.wallUs(), zigbee.of(spec.getStateTopic()))) {
-                case REPORT -> passOn();
+            BridgeHabits bridge = habits();
+            DeviceReports.Verdict verdict = reports.take(message, atUs, loop.nowUs(), loop.wallUs(), bridge);
+            switch (verdict.kind()) {
+                case REPORT -> passOn(verdict);
                 case PARTLY_CACHED -> {
-                    passOn();
-                    complain("counts only for the fields that have changed", CACHES);
+                    passOn(verdict);
+                    complain(
+                            topic,
+                            "counts only for the fields that have changed",
+                            bridge.cache().orElseThrow());
                 }
-                case KEPT_ECHO ->
-                    complain(
-                            "is the bridge's echo of a command",
-                            "the bridge keeps that value, so no report of it will confirm a command; turn its echo off, and restart this gateway");
-                case FIRST ->
-                    complain(
-                            "does not count",
-                            "nothing shows that its " + spec.getStamp() + " is new, so Rouse waits for the next");
+                case BEFORE_A_COMMAND -> {
+                    passOn(verdict);
+                    complain(topic, "is too old to say where an actuator stands", WRONG_TIME);
+                }
+                case OUT_OF_ORDER -> complain(topic, "is out of order, and does not count", WRONG_TIME);
+                case UNTIMED -> {
+                    isUntimed = true;
+                    complain(topic, "has no time, and does not count", UNTIMED);
+                }
                 case UNSTAMPED ->
-                    complain("is no report", "it has no " + spec.getStamp() + ", which is the device's mqtt_stamp");
+                    complain(
+                            topic,
+                            "is no report",
+                            "it has no " + spec.getStamp() + ", which is the device's mqtt_stamp");
                 case REPEAT -> {}
             }
         } catch (BadPayloadException bad) {
-            complain("is ignored", String.valueOf(bad.getMessage()));
+            complain(topic, "is ignored", String.valueOf(bad.getMessage()));
         }
     }
 
-    private void passOn() {
-        Map<Integer, Value> changes = new TreeMap<>(reports.lastBelieved());
-        changes.entrySet()
-                .removeIf(each -> fields.get(each.getKey()).isActuator()
-                        || each.getValue().equals(queued.get(each.getKey())));
-        queued.putAll(changes);
-        queue.add(changes, reports.lastStamp(loop.nowUs(), loop.wallUs()));
+    private BridgeHabits habits() {
+        return switch (kind) {
+            case VERBATIM -> BridgeHabits.VERBATIM;
+            case ZIGBEE2MQTT -> zigbee.habits(spec.getStateTopic());
+            case UNKNOWN -> BridgeHabits.UNKNOWN;
+        };
+    }
+
+    private void passOn(DeviceReports.Verdict report) {
+        isUntimed = false;
+        Map<Integer, Value> changes = new TreeMap<>();
+        report.believed().forEach((point, value) -> {
+            if (fields.get(point).isActuator()) {
+                sent.reported(point, fields.get(point), value);
+            } else if (!value.equals(queued.put(point, value))) {
+                changes.put(point, value);
+            }
+        });
+        queue.add(changes, report.stamp());
         IntStream.range(0, fields.size()).forEach(listener);
     }
 
-    private void complain(String verdict, String why) {
+    private void complain(String topic, String verdict, String why) {
         Long lastUs = complainedUs.get(verdict);
         if (lastUs == null || loop.nowUs() - lastUs >= COMPLAIN_EVERY_US) {
             complainedUs.put(verdict, loop.nowUs());
-            LOG.warn("{}: a message on {} {}: {}", name, spec.getStateTopic(), verdict, why);
+            LOG.warn("{}: a message on {} {}: {}", name, topic, verdict, why);
         }
     }
 }

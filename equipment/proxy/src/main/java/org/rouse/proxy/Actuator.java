@@ -313,11 +313,6 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
                 || landed(point, seen.value).isPresent();
     }
 
-    /** Whether Rouse commands the point, and never to this. Such a value shows another writer even if it is only an echo. */
-    boolean isAnothers(Point point, Seen seen) {
-        return wanted != null && !point.readbackCheck().shows(seen.value, wanted.value) && !explains(point, seen);
-    }
-
     /** Whether it is owed a start that would leave no trace, if somebody then stopped it. */
     boolean owesAStart(Point point) {
         return state instanceof Owed

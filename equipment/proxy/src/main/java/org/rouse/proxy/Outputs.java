@@ -403,11 +403,6 @@ final class Outputs {
     /** Takes in the readings of one request, and says whether they show no other writer. */
     boolean saw(Port.Readings read, long nowUs, long request) {
         Map<Integer, Value> readings = new TreeMap<>(read.byPoint());
-        read.mayBeEchoes().forEach((point, value) -> {
-            if (at(point).isAnothers(equipment.point(point), new Actuator.Seen(value, nowUs, request))) {
-                readings.put(point, value);
-            }
-        });
         new TreeMap<>(read.reports()).forEach((point, report) -> {
             sawSlots(point, report);
             readings.computeIfPresent(point, (same, reading) -> ownersAt(point)

@@ -56,15 +56,10 @@ public interface Port {
     /** How a request ended. */
     sealed interface Reply {}
 
-    /**
-     * Equipment that ranks its writers adds a report of each actuator. The reading of one is then of what Rouse has there.
-     *
-     * @param mayBeEchoes values of actuators that are either the device's own or a bridge's echo of somebody's command
-     */
-    record Readings(Map<Integer, Value> byPoint, Map<Integer, OutputReport> reports, Map<Integer, Value> mayBeEchoes)
-            implements Reply {
+    /** Equipment that ranks its writers adds a report of each actuator. The reading of one is then of what Rouse has there. */
+    record Readings(Map<Integer, Value> byPoint, Map<Integer, OutputReport> reports) implements Reply {
         public Readings(Map<Integer, Value> byPoint) {
-            this(byPoint, Map.of(), Map.of());
+            this(byPoint, Map.of());
         }
     }
 

@@ -29,6 +29,12 @@ public final class ReportQueue {
     private final ArrayDeque<Report> waiting = new ArrayDeque<>();
     private @Nullable Stamp quickest;
     private @Nullable Stamp newest;
+    /** The first of the latest reports that have all taken about as long. */
+    private @Nullable Stamp paceSetter;
+
+    /** Reports have kept one pace for a while, as those of a backlog do not. */
+    private boolean knowsThePace;
+
     private boolean hasLostSome;
     private long floodedUntilUs = Long.MIN_VALUE;
     private long removedUs;
@@ -56,6 +62,11 @@ public final class ReportQueue {
         }
         if (stamp != null && (quickest == null || stamp.lagUs() <= quickest.lagUsAt(stamp))) {
             quickest = stamp;
+        }
+        if (stamp != null && (paceSetter == null || Math.abs(stamp.lagUs() - paceSetter.lagUs()) > PROMPT_US)) {
+            paceSetter = stamp;
+        } else if (stamp != null && paceSetter != null) {
+            knowsThePace |= stamp.cameUs - paceSetter.cameUs > 2 * PROMPT_US;
         }
         newest = stamp;
         if (hasLostSome || waiting.isEmpty() || !readings.isEmpty()) {
@@ -117,6 +128,14 @@ public final class ReportQueue {
     private boolean beginsLate() {
         Stamp stamp = waiting.element().stamp;
         return stamp != null && knownUntilUs(stamp.cameUs) < stamp.cameUs;
+    }
+
+    /** When the oldest was made. Until a slow clock can be told from a backlog, it is taken for a backlog, so that no alarm is missed. */
+    long oldestMadeUs(long nowUs) {
+        Stamp stamp = waiting.element().stamp;
+        return stamp == null || knowsThePace || stamp.ageUs <= PROMPT_US
+                ? knownUntilUs(nowUs)
+                : stamp.cameUs - stamp.ageUs;
     }
 
     /** No report is still to come, or to be taken, that is older than this. */

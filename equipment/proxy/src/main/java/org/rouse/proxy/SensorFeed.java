@@ -16,7 +16,7 @@ import org.rouse.tuples.Value;
  * Gives the {@link Sampler} what the sensors show: first each waiting report, at its own time, and then the present readings.
  *
  * <p>Sample times never go back. So where reports bear times, no reading or heartbeat is dated after the last of them, and a backlog
- * still fits in however late it comes.
+ * still fits in however late it comes. A report from before a sample that could not wait, such as that of a start, says by how much.
  */
 final class SensorFeed {
     private final Equipment equipment;
@@ -57,10 +57,22 @@ final class SensorFeed {
         }
     }
 
-    /** In each turn while the equipment answers. */
-    void tick() {
+    /** The reports that have waited for the join go before the present readings. */
+    void joined() {
+        if (isBehind()) {
+            sensed.clear();
+            board.withoutReadings(sampler::start);
+        } else {
+            sampler.start();
+        }
+    }
+
+    /** In each turn while the equipment answers. Says whether the last waiting report has now been taken. */
+    boolean tick() {
+        boolean wasBehind = isBehind();
         catchUp();
         asOfTheReports(sampler::tick);
+        return wasBehind && !isBehind();
     }
 
     /** Whether the bag lacks the sensor's present reading, or a change on the way to it. */
@@ -79,17 +91,20 @@ final class SensorFeed {
     }
 
     private void catchUp() {
-        while (true) {
+        while (!memory.isBlank()) {
             ReportQueue.Report report = reports.oldest();
             if (report == null || !hasRoomFor(report)) {
                 return;
             }
+            long earlierUs = loop.nowUs() - ageOfTheReportsUs() - reports.oldestMadeUs(loop.nowUs());
+            long before = memory.backlog().newest();
             asOfTheReports(() -> {
                 if (report.followsGap()) {
                     talk.surveyed(true);
                 }
                 sense(report.readings());
             });
+            talk.madeEarlier(before, earlierUs / Uptime.MS);
             reports.removeOldest(loop.nowUs());
         }
     }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.rouse.device.Uptime;
@@ -48,6 +49,9 @@ final class ShardTalk {
 
     /** The samples that are each the first after a time unread, and that the log may lack. */
     private final TreeSet<Long> afterGaps = new TreeSet<>();
+
+    /** By the number of a sample that the log may lack: how long before its date it was made. */
+    private final TreeMap<Long, Integer> earlierMs = new TreeMap<>();
 
     /** Whether brief holds have outlasted this process's start. */
     boolean holdsGoOn;
@@ -97,6 +101,7 @@ final class ShardTalk {
         reported = 0;
         holdsGoOn = false;
         afterGaps.clear();
+        earlierMs.clear();
         repeatUs = 0;
         toVote.clear();
         declined.clear();
@@ -123,6 +128,14 @@ final class ShardTalk {
         }
         if (driver.answers() && afterGaps.contains(next)) {
             sampler.repeatCondition();
+        }
+    }
+
+    /** Of the samples after the one with this number. */
+    void madeEarlier(long after, long byMs) {
+        earlierMs.headMap(memory.backlog().logged(), true).clear();
+        for (long number = after + 1; byMs > 0 && number <= memory.backlog().newest(); number++) {
+            earlierMs.put(number, (int) Math.min(byMs, Integer.MAX_VALUE));
         }
     }
 
@@ -188,7 +201,9 @@ final class ShardTalk {
                 if (!share.take(mustGo)) {
                     return;
                 }
-                Sample.Builder told = sample.toBuilder().setFollowsGap(afterGaps.contains(sample.getNumber()));
+                Sample.Builder told = sample.toBuilder()
+                        .setFollowsGap(afterGaps.contains(sample.getNumber()))
+                        .setMadeEarlierMs(earlierMs.getOrDefault(sample.getNumber(), 0));
                 items.add(item().setSample(
                                 sample.getKind() == Sample.Kind.BOOT
                                         ? told.setValue(nameplate()).setHoldsGoOn(holdsGoOn)

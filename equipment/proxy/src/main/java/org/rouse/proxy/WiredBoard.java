@@ -18,6 +18,7 @@ final class WiredBoard implements BoardServices {
     private final Runnable onWritten;
     private final long bootUs;
     private long setBackUs;
+    private boolean hidesReadings;
 
     WiredBoard(Equipment equipment, Loop loop, Driver driver, EquipmentStore store, Runnable onWritten) {
         this.equipment = equipment;
@@ -48,6 +49,16 @@ final class WiredBoard implements BoardServices {
         }
     }
 
+    /** This work finds no sensor with a reading. */
+    void withoutReadings(Runnable work) {
+        hidesReadings = true;
+        try {
+            work.run();
+        } finally {
+            hidesReadings = false;
+        }
+    }
+
     @Override
     public int payloadLimitBytes() {
         return Short.MAX_VALUE;
@@ -70,7 +81,7 @@ final class WiredBoard implements BoardServices {
 
     @Override
     public Optional<Reading> sense(int point) {
-        return driver.reading(point).map(value -> new Reading(point, value, 0));
+        return driver.reading(point).filter(value -> !hidesReadings).map(value -> new Reading(point, value, 0));
     }
 
     /** The outputs follow the priority array itself, by way of {@link Commits}. */

@@ -282,7 +282,7 @@ final class WiredDevice {
         journal.write(new Change.Joined(address, welcome.getIncarnation(), floor, MessageTranslator.tuples(welcome)));
         commits.joined();
         talk.startOver();
-        sampler.start();
+        sensors.joined();
     }
 
     private void surveyed(Driver.Round round) {
@@ -294,10 +294,13 @@ final class WiredDevice {
         sensors.surveyed(round, driver.answers());
         handBackOnceRead();
         if (driver.answers()) {
-            asked.values()
-                    .removeIf(part ->
-                            canBeJudged(part) && driver.lookAt(part.points(), part.afterRequest) && judge(part));
+            judgeWhatIsRead();
         }
+    }
+
+    private void judgeWhatIsRead() {
+        asked.values()
+                .removeIf(part -> canBeJudged(part) && driver.lookAt(part.points(), part.afterRequest) && judge(part));
     }
 
     /** While a write is owed or a report waits, the equipment is not yet as the bag says, so only a refusal can be given. */
@@ -478,7 +481,10 @@ final class WiredDevice {
         work.run();
         if (!memory.isBlank() && driver.answers()) {
             outputs.adoptStops(this::isBase);
-            sensors.tick();
+            if (sensors.tick()) {
+                // A restless sensor is behind again by the next reading.
+                judgeWhatIsRead();
+            }
         }
         heedInterlocks();
         do {

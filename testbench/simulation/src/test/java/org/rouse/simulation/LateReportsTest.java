@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,15 +46,16 @@ class LateReportsTest {
             new OperatedCampus(FILES, Instant.parse("2027-01-04T12:00:00Z"), Map.of(), id -> new MemoryFlash());
     private final SimulatedBroker broker = new SimulatedBroker(site.clock);
     private final List<String> queued = new ArrayList<>();
+    private FakeDrive disk = new FakeDrive();
     private int bridgeIsBehindS;
 
     @BeforeEach
     void start() {
-        FakeDrive disk = new FakeDrive();
+        SplittableRandom random = new SplittableRandom(1);
         site.campus.wire((gateway, loop) -> new EquipmentHost(
                 gateway,
                 loop,
-                new SplittableRandom(1),
+                random.split(),
                 List.of(new MqttAdapter(broker.join(gateway), loop)),
                 disk.diskAt(loop)));
         site.campus.startCoordinators();
@@ -83,6 +85,35 @@ class LateReportsTest {
                         .limit(2)
                         .map(row -> Math.round((row.getAtUs() - beganUs) / 1e6)))
                 .containsExactly(0L, lastsS / 2L);
+    }
+
+    /** early-backlog-is-dated-late. A gateway that has lost its files has its device join again. */
+    @ParameterizedTest
+    @CsvSource({"restart, 20", "restart, 6", "wipe, 20", "wipe, 6", "broker, 20", "broker, 6"})
+    void anExcursionBeforeTheGatewayListensAgainCountsAsItHappened(String outage, int lastsS) {
+        standCold();
+        Consumer<Boolean> fault = outage.equals("broker")
+                ? broker::stop
+                : begins -> site.campus.fault(Target.GATEWAY, "b1/gw", Action.KILL, begins);
+        fault.accept(true);
+        if (outage.equals("wipe")) {
+            disk = new FakeDrive();
+        }
+        site.pass(1);
+        report(12, lastsS / 2);
+        report(13, lastsS / 2);
+        report(5, 30);
+        report(5, 0);
+        fault.accept(false);
+        site.pass(8);
+
+        for (String message : queued) {
+            broker.publish("fridge", message, false);
+            site.clock.advance(300_000);
+        }
+        site.pass(20);
+
+        assertThat(alarms().contains("limit")).as("the limit alarm").isEqualTo(lastsS > 10);
     }
 
     @Test

@@ -48,7 +48,7 @@ class ArchitectureTest {
             bacnet: proxy site
             client:
             broker: client
-            mqttdevices: proxy broker
+            mqttdevices: proxy broker site
             replication: platform
             shard: messages replication
             coordinator: shard site

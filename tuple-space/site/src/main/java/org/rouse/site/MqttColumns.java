@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.rouse.rules.Names;
 import org.rouse.tuples.Value;
@@ -19,10 +20,12 @@ final class MqttColumns implements WiredColumns {
     private static final String STATE = "mqtt_state_topic";
     private static final String COMMAND = "mqtt_command_topic";
     private static final String STAMP = "mqtt_stamp";
+    private static final String VERBATIM = "mqtt_verbatim";
     private static final String MAX_AGE = "mqtt_max_age_s";
     private static final String EXTRAS = "mqtt_command_extras";
-    static final List<String> OF_DEVICES = List.of(STATE, COMMAND, STAMP, MAX_AGE, EXTRAS);
+    static final List<String> OF_DEVICES = List.of(STATE, COMMAND, STAMP, VERBATIM, MAX_AGE, EXTRAS);
 
+    private static final Pattern COUNTER = Pattern.compile("(?i).*(cnt|count|seq|frame).*");
     private static final Duration LONGEST_AGE = Duration.ofDays(7);
     /** Stands in for a cell that has a mistake, so that the device's points are still checked. No topic or path is written so. */
     private static final String MISTAKEN = "[#]";
@@ -33,7 +36,7 @@ final class MqttColumns implements WiredColumns {
     private final Map<String, String> columnsByTopic = new HashMap<>();
     private final Map<Written, Long> linesByWritten = new HashMap<>();
 
-    private record Listed(MqttLink link, Map<String, Point> points) {}
+    private record Listed(MqttLink link, long line, Map<String, Point> points) {}
 
     private record Written(String topic, Map<String, Value> extras, String path) {}
 
@@ -65,12 +68,22 @@ final class MqttColumns implements WiredColumns {
                 topic(row, STATE),
                 row.has(COMMAND) ? topic(row, COMMAND) : "",
                 mistakes.cell(DEVICES, row, () -> stamp(row), MISTAKEN),
+                row.has(VERBATIM) && mistakes.cell(DEVICES, row, () -> row.truth(VERBATIM), true),
                 mistakes.cell(DEVICES, row, () -> maxAge(row), LONGEST_AGE),
                 row.has(EXTRAS)
                         ? mistakes.cell(DEVICES, row, () -> MqttCells.extras(row, EXTRAS), new TreeMap<>())
                         : new TreeMap<>(),
                 new TreeMap<>());
-        devices.put(name, new Listed(link, new LinkedHashMap<>()));
+        if (COUNTER.matcher(link.stamp()).matches()) {
+            warnings.add(
+                    DEVICES,
+                    row.line(),
+                    STAMP
+                            + " seems to be a counter, which tells no report's age. The device shows fault unless its messages"
+                            + " also have a time or received_at, as those of ChirpStack and The Things Stack do."
+                            + " Write the name of that field here, or none if the bridge never holds a message up or repeats one");
+        }
+        devices.put(name, new Listed(link, row.line(), new LinkedHashMap<>()));
     }
 
     @Override
@@ -105,9 +118,20 @@ final class MqttColumns implements WiredColumns {
         if (link.commandTopic().isEmpty()) {
             throw new BadCell("this is an actuator, so give " + device + " an " + COMMAND + " in " + DEVICES);
         }
-        if (link.stamp().isEmpty() || link.stamp().equals(path)) {
+        if ((link.stamp().isEmpty() && !link.verbatim()) || link.stamp().equals(path)) {
             throw new BadCell("this is an actuator, so " + device + " needs an " + STAMP
-                    + " that tells its reports from its bridge's echoes, such as last_seen or fCnt");
+                    + " that dates its reports, such as last_seen or time");
+        }
+        if (MqttBridge.of(link.stateTopic(), link.stamp(), link.verbatim()) == MqttBridge.UNKNOWN
+                && !link.stateTopic().equals(MISTAKEN)
+                && !link.stamp().equals(MISTAKEN)) {
+            mistakes.stricter()
+                    .add(
+                            DEVICES,
+                            requireNonNull(devices.get(device)).line,
+                            "this device has an actuator, and its bridge's echo of a command would pass for its report."
+                                    + " Make sure that the bridge publishes only what the device has sent, and write yes in a column "
+                                    + VERBATIM + ". Until then it shows fault, and is sent nothing");
         }
         if (link.extras().keySet().stream().anyMatch(extra -> MqttCells.overlap(extra, path))) {
             throw new BadCell("the " + EXTRAS + " of " + device + " already fill the place of " + Names.quoted(path));
@@ -140,8 +164,8 @@ final class MqttColumns implements WiredColumns {
     private static String stamp(Row row) {
         if (!row.has(STAMP)) {
             throw new BadCell(STAMP
-                    + " is empty; name the field that advances whenever the device itself transmits, such as last_seen or fCnt,"
-                    + " or write none for a sensor whose messages nothing repeats");
+                    + " is empty; name the field that has the time of the device's last transmission, such as last_seen or time,"
+                    + " or write none if the bridge never holds a message up or repeats one");
         }
         return row.text(STAMP).equalsIgnoreCase("none") ? "" : MqttCells.path(row, STAMP);
     }

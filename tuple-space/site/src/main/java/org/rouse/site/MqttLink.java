@@ -9,7 +9,8 @@ import org.rouse.tuples.Value;
 /**
  * The topics of a device at its gateway's broker, and the JSON field of each point by its name. A field's path is written as {@code a.b[0].c}.
  *
- * @param stamp the field that only a transmission of the device itself advances; if it is empty, every live message counts
+ * @param stamp the field that has the time of the device's own last transmission; if it is empty, every live message counts
+ * @param verbatim the site says that the bridge publishes only what the device has sent
  * @param maxAge for how long a report stands for the device
  * @param extras what every command carries beside its value, by path
  */
@@ -17,6 +18,7 @@ public record MqttLink(
         String stateTopic,
         String commandTopic,
         String stamp,
+        boolean verbatim,
         Duration maxAge,
         SortedMap<String, Value> extras,
         SortedMap<String, Field> fields)

@@ -30,6 +30,7 @@ class MqttColumnsTest {
                         "a/up",
                         "a/down",
                         "fCnt",
+                        false,
                         Duration.ofMinutes(15),
                         new TreeMap<>(Map.of(
                                 "devEui",
@@ -108,6 +109,28 @@ class MqttColumnsTest {
             })
     void anActuatorMayBeCommandedAloneOrWithItsAuthorsWord(String rules) {
         assertThat(load(DEVICE, POINT, rules).rules()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"time, '', false", "time, no, false", "time, yes, true", "none, yes, true"})
+    void anActuatorBehindABridgeOfNoKnownKindNeedsTheSitesWord(String stamp, String verbatim, boolean isAccepted) {
+        SiteFiles files = SiteFiles.of(Map.of(
+                "gateways.csv",
+                "gateway\nh/gw\n",
+                "devices.csv",
+                "device,gateway,wake_period_s,on_demand,mqtt_state_topic,mqtt_command_topic,mqtt_max_age_s,mqtt_stamp,mqtt_verbatim\n"
+                        + "h/valve,h/gw,,,v,v/set,60," + stamp + "," + verbatim,
+                "points.csv",
+                "device,point,role,type,mqtt_field\nh/valve,x,actuator,boolean,state"));
+
+        assertThat(SiteLoader.loadStored(files).devices()).hasSize(1);
+        if (isAccepted) {
+            assertThat(SiteLoader.load(files).devices())
+                    .singleElement()
+                    .matches(valve -> valve.wiring() instanceof MqttLink link && link.verbatim());
+        } else {
+            assertThatThrownBy(() -> SiteLoader.load(files)).hasMessageContaining("yes in a column mqtt_verbatim");
+        }
     }
 
     @Test

@@ -308,7 +308,7 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
             }
             values.put(point, reading.value());
         }
-        return new Readings(values, reports, Map.of());
+        return new Readings(values, reports);
     }
 
     private void noteDoubt(int point, ObjectReading reading) {

@@ -4,6 +4,8 @@ import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5PubAckException;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
+import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5PublishResult;
+import com.hivemq.client.mqtt.mqtt5.message.publish.puback.Mqtt5PubAckReasonCode;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashSet;
@@ -17,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.rouse.broker.BrokerConnection;
 import org.rouse.broker.BrokerSettings;
 import org.rouse.mqttdevices.BrokerLink;
@@ -75,7 +78,7 @@ public final class ReconnectingLink implements BrokerLink {
     }
 
     @Override
-    public void publish(String topic, byte[] payload, Consumer<Optional<String>> refusal) {
+    public void publish(String topic, byte[] payload, Consumer<Delivery> then) {
         var unused = connection
                 .client()
                 .publishWith()
@@ -83,13 +86,18 @@ public final class ReconnectingLink implements BrokerLink {
                 .payload(payload)
                 .qos(MqttQos.AT_LEAST_ONCE)
                 .send()
-                .whenComplete((result, failure) -> {
-                    Throwable error =
-                            failure != null ? failure : result.getError().orElse(null);
-                    refusal.accept(Optional.ofNullable(error)
-                            .filter(cause -> !BrokerConnection.isBreak(cause))
-                            .map(ReconnectingLink::reason));
-                });
+                .whenComplete((result, failure) -> then.accept(delivery(result, failure)));
+    }
+
+    private static Delivery delivery(@Nullable Mqtt5PublishResult result, @Nullable Throwable failure) {
+        Throwable error = result == null ? failure : result.getError().orElse(null);
+        if (error != null) {
+            return BrokerConnection.isBreak(error) ? new Passed() : new Denied(reason(error));
+        }
+        return result instanceof Mqtt5PublishResult.Mqtt5Qos1Result acknowledged
+                        && acknowledged.getPubAck().getReasonCode() == Mqtt5PubAckReasonCode.NO_MATCHING_SUBSCRIBERS
+                ? new ToNobody()
+                : new Passed();
     }
 
     private static String reason(Throwable error) {

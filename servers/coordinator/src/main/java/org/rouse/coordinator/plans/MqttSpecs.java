@@ -25,6 +25,7 @@ final class MqttSpecs {
                 .setStateTopic(link.stateTopic())
                 .setCommandTopic(link.commandTopic())
                 .setStamp(link.stamp())
+                .setVerbatim(link.verbatim())
                 .setMaxAgeMs(link.maxAge().toMillis());
         link.extras()
                 .forEach((path, value) -> mqtt.addExtrasBuilder().setPath(path).setValue(Protos.data(value)));

@@ -126,8 +126,11 @@ final class AlarmTimers {
             return null;
         }
         boolean followsReadings = !context.isPaused() || context.clusterVersion() >= AlarmKey.DETAILS_VERSION;
-        boolean isHeard = context.state().device(name).sampledUs() >= excursion.getDueSteadyUs()
-                || (followsReadings && watermarks.of(name) >= dueUs);
+        long sampledUs = context.state().device(name).sampledUs();
+        // The date of a reading that was made before it does not show that the rest of its backlog has come.
+        long neededUs = excursion.getMadeEarlierUs() > 0 ? sampledUs + 1 : dueUs;
+        boolean isHeard = sampledUs - excursion.getMadeEarlierUs() >= excursion.getDueSteadyUs()
+                || (followsReadings && watermarks.of(name) >= neededUs);
         return isHeard ? null : sensor;
     }
 

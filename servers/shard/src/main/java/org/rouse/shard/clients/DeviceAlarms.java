@@ -186,7 +186,7 @@ final class DeviceAlarms {
         // A backup's health does not say which fault it was, and its alarms may.
         if (state.condition() == Fitness.FAULT || (faults.isEmpty() && !isOpen(kind, device))) {
             String text = isOverMqtt(device)
-                    ? "its bridge is set to echo commands, or its broker refuses them; the gateway's log says which"
+                    ? "its bridge may echo commands or repeat old values, its reports have no time, or its broker refuses commands; the gateway's log says which"
                     : "the device reports a fault";
             faults.add(alarm(kind, device, text, state.diagnosedUs()));
         }

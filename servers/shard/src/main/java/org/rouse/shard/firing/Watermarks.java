@@ -123,6 +123,7 @@ public final class Watermarks {
             // Between the two ends of an overflow the device is heard, and passes readings over all the same.
             hearing.beforeGapUs = followsGap(sample) ? of(device.getName()) : LineHistory.EVER_US;
             if (sample.hasAfterPreviousMs()
+                    || sample.getMadeEarlierMs() > 0
                     || sample.getAgeMs() > MatchTimeline.BLUR_US / 1000
                     || sample.getNumber()
                             > context.state().device(device.getName()).loggedSample() + 1) {

@@ -198,7 +198,7 @@ public final class Devices implements Cells.Listener {
                             state,
                             readingMerger.attach(
                                     device,
-                                    filter.sound(device.getName(), item.getSample()),
+                                    filter.sound(device.getName(), item.getSample(), context.clusterVersion()),
                                     item.getSample().getSkipped()));
                 case SPENDING -> context.batteryAdmission().heard(device, item.getSpending());
                 case OVER -> {
@@ -219,7 +219,9 @@ public final class Devices implements Cells.Listener {
 
     /** The sample as it would be logged. */
     public Sample inPlan(DeviceSpec device, Sample heard) {
-        return NameplateLog.inPlan(context.state().device(device.getName()), filter.sound(device.getName(), heard));
+        return NameplateLog.inPlan(
+                context.state().device(device.getName()),
+                filter.sound(device.getName(), heard, context.clusterVersion()));
     }
 
     public void tick() {

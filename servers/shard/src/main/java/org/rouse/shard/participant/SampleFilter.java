@@ -21,9 +21,10 @@ final class SampleFilter {
     private long dropped;
 
     /** A copy, since a parsed message also carries any fields that this release does not know. */
-    Sample sound(String device, Sample heard) {
+    Sample sound(String device, Sample heard, int clusterVersion) {
         Sample.Builder sample = Sample.newBuilder()
                 .setMayBeOlderMs(heard.getMayBeOlderMs())
+                .setMadeEarlierMs(clusterVersion >= 6 ? heard.getMadeEarlierMs() : 0)
                 .setNumber(heard.getNumber())
                 .setKindValue(heard.getKindValue())
                 .setPoint(heard.getPoint())

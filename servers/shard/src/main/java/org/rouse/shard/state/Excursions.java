@@ -46,7 +46,7 @@ public final class Excursions {
     private final ArrayDeque<Excursion> over = new ArrayDeque<>();
 
     /** @param isDated false if it may be much newer than {@code takenUs}, so that it starts no delay */
-    private record Reading(Value value, long takenUs, boolean isDated) {}
+    private record Reading(Value value, long takenUs, long earlierUs, boolean isDated) {}
 
     /** Those that are over come first, and must be raised in this order. */
     public List<Excursion> all() {
@@ -70,11 +70,11 @@ public final class Excursions {
         switch (fact.getKindCase()) {
             case SAMPLED -> {
                 countOutages(state, fact.getSampled());
-                review(state, fact.getSampled().getDevice(), listener);
+                review(state, fact.getSampled().getDevice(), earlierUs(fact.getSampled()), listener);
             }
             case HEARD_IN_PAUSE ->
                 fact.getHeardInPause().getForLimitsList().forEach(heard -> hear(state, heard, listener));
-            case RECALLED -> review(state, fact.getRecalled(), listener);
+            case RECALLED -> review(state, fact.getRecalled(), 0, listener);
             case INSTALLED, MENDING -> reviewAll(state, listener);
             case RAISED -> raised(fact.getRaised());
             default -> {}
@@ -124,17 +124,22 @@ public final class Excursions {
             open.keySet().removeIf(key -> !names.contains(key.subject()));
             state.alarms.end(
                     alarm -> alarm.getKind().equals(ALARM_KIND) && !names.contains(alarm.getSubject()), listener);
-            limits.forEach(limit -> review(state, limit, listener));
+            limits.forEach(limit -> review(state, limit, 0, listener));
         }
     }
 
-    private void review(ShardState state, String device, ShardState.Listener listener) {
+    /** A report from a bridge's backlog may have been made before its date. */
+    private static long earlierUs(Sampled sampled) {
+        return 1_000 * Integer.toUnsignedLong(sampled.getSample().getMadeEarlierMs());
+    }
+
+    private void review(ShardState state, String device, long earlierUs, ShardState.Listener listener) {
         if (state.plan.source().getLimitsCount() > 0) {
-            state.plan.limitsOn(device).forEach(limit -> review(state, limit, listener));
+            state.plan.limitsOn(device).forEach(limit -> review(state, limit, earlierUs, listener));
         }
     }
 
-    private void review(ShardState state, LimitSpec limit, ShardState.Listener listener) {
+    private void review(ShardState state, LimitSpec limit, long earlierUs, ShardState.Listener listener) {
         Entry entry = state.shardBags.pointEntry(limit.getDevice(), limit.getPoint());
         if (entry == null) {
             return;
@@ -142,7 +147,11 @@ public final class Excursions {
         DeviceState device = state.device(limit.getDevice());
         boolean isDated = DeviceTupleIds.incarnation(entry.id()) == device.incarnation;
         if (isDated || wasHeardInThePause(device, entry)) {
-            judge(state, limit, new Reading(entry.tuple().get(1), device.sampledUs, isDated), listener);
+            judge(
+                    state,
+                    limit,
+                    new Reading(entry.tuple().get(1), device.sampledUs - earlierUs, earlierUs, isDated),
+                    listener);
         }
     }
 
@@ -150,7 +159,8 @@ public final class Excursions {
         countOutages(state, heard);
         Sample sample = heard.getSample();
         DeviceSpec device = requireNonNull(state.plan.devices().get(heard.getDevice()));
-        Reading reading = new Reading(Protos.value(sample.getValue()), heard.getTakenSteadyUs(), true);
+        Reading reading = new Reading(
+                Protos.value(sample.getValue()), heard.getTakenSteadyUs() - earlierUs(heard), earlierUs(heard), true);
         state.plan.limitsOn(heard.getDevice()).stream()
                 .filter(limit -> sample.getPoint() < device.getPointsCount()
                         && limit.getPoint()
@@ -222,6 +232,7 @@ public final class Excursions {
             open.put(
                     key,
                     next.setDueSteadyUs(Math.min(next.getDueSteadyUs(), reading.takenUs + limit.getDelayMs() * 1000))
+                            .setMadeEarlierUs(reading.earlierUs)
                             .setText((limit.getText().isEmpty() ? "" : limit.getText() + ": ") + limit.getPoint()
                                     + " read " + reading.value + breach)
                             .build());

@@ -24,6 +24,7 @@ public final class SimulatedBroker {
     private long run;
     private long connectedUs;
     private boolean refusesCommands;
+    private boolean isTapped;
 
     public SimulatedBroker(VirtualClock clock) {
         this.clock = clock;
@@ -53,6 +54,16 @@ public final class SimulatedBroker {
     /** For a bridge, which takes the commands on this topic. */
     public void serve(String topic, Consumer<String> bridge) {
         bridges.put(topic, bridge);
+    }
+
+    /** For a bridge that goes away. */
+    public void stopServing(String topic) {
+        bridges.remove(topic);
+    }
+
+    /** Somebody subscribes to every topic, so that no message is ever said to have reached nobody. */
+    public void tap() {
+        isTapped = true;
     }
 
     /** For a bridge. */
@@ -101,11 +112,16 @@ public final class SimulatedBroker {
         }
 
         @Override
-        public void publish(String topic, byte[] payload, Consumer<Optional<String>> refusal) {
+        public void publish(String topic, byte[] payload, Consumer<Delivery> then) {
             carry(() -> {
-                refusal.accept(refusesCommands ? Optional.of("NOT_AUTHORIZED") : Optional.empty());
-                if (!refusesCommands) {
-                    bridges.getOrDefault(topic, nobody -> {}).accept(new String(payload, UTF_8));
+                Consumer<String> bridge = bridges.get(topic);
+                if (refusesCommands) {
+                    then.accept(new Denied("NOT_AUTHORIZED"));
+                } else if (bridge == null) {
+                    then.accept(isTapped ? new Passed() : new ToNobody());
+                } else {
+                    then.accept(new Passed());
+                    bridge.accept(new String(payload, UTF_8));
                 }
             });
         }

@@ -26,6 +26,7 @@ final class ValveJudge {
             List<Event> commands,
             List<Event> positions,
             List<Event> temperatures,
+            List<Long> transmittedUs,
             long maxAgeUs,
             int endsAt) {}
 
@@ -40,9 +41,8 @@ final class ValveJudge {
             }
         }
         for (Put put : story.puts) {
-            if (between(story.temperatures, put.begunUs - story.maxAgeUs - SLACK_US, put.committedUs)
-                    .findAny()
-                    .isEmpty()) {
+            if (story.transmittedUs.stream()
+                    .noneMatch(us -> us >= put.begunUs - story.maxAgeUs - SLACK_US && us <= put.committedUs)) {
                 findings.add(at(put.committedUs) + "a put committed, though it was unheard past its age");
             }
             if (put.appliedUs == Long.MAX_VALUE) {

@@ -19,7 +19,6 @@ import org.rouse.record.Recorder;
 import org.rouse.simulation.WiredCampus;
 import org.rouse.simulation.equipment.SimulatedValve;
 import org.rouse.simulation.equipment.SimulatedValve.Habits;
-import org.rouse.simulation.equipment.SimulatedValve.Style;
 import org.rouse.site.SiteFiles;
 
 /** A site of one cell at work: valves over MQTT, named b/valve-0 and so on, and a damper on the radio. */
@@ -95,10 +94,10 @@ final class ValveRoom implements Recorder {
                 """);
         for (int index = 0; index < all.size(); index++) {
             Habits habits = all.get(index);
-            boolean isFlat = habits.style() == Style.ZIGBEE;
+            boolean isFlat = habits.style().isZigbee();
             String name = "b/valve-" + index;
             String base = "bridge-" + index;
-            devices.append(name + ",b/gw,,," + SimulatedValve.stateTopic(base) + ","
+            devices.append(name + ",b/gw,,," + SimulatedValve.stateTopic(base, habits) + ","
                     + SimulatedValve.commandTopic(base, habits) + ","
                     + PERIODS_IN_AN_AGE * habits.periodUs() / 1_000_000
                     + (isFlat ? ",last_seen\n" : ",fCnt,fPort=2\n"));

@@ -19,7 +19,6 @@ import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.generation.Dice;
 import org.rouse.simulation.equipment.SimulatedValve;
-import org.rouse.simulation.equipment.SimulatedValve.Echo;
 import org.rouse.simulation.equipment.SimulatedValve.Event;
 import org.rouse.simulation.equipment.SimulatedValve.Habits;
 import org.rouse.simulation.equipment.SimulatedValve.Style;
@@ -64,15 +63,9 @@ public final class ValveSoak {
         });
     }
 
-    /** A bridge that keeps its echoes and does not say so is outside what Rouse promises, so none is drawn. */
     private static Habits habits(Dice dice) {
-        Style style = dice.pick(List.of(Style.values()));
-        Echo echo = style == Style.ZIGBEE
-                ? dice.chance(0.15) ? Echo.KEPT : Echo.NONE
-                : dice.chance(0.7) ? Echo.BARE : Echo.NONE;
         return new Habits(
-                style,
-                echo,
+                dice.chance(0.5) ? Style.LORAWAN : dice.chance(0.15) ? Style.ZIGBEE_AS_SHIPPED : Style.ZIGBEE,
                 dice.chance(0.5),
                 dice.chance(0.4),
                 dice.pick(List.of(1, 4, 10)) * SECOND_US,
@@ -89,6 +82,9 @@ public final class ValveSoak {
             at(moment(), lines, () -> {
                 var unused = room.submit(lines, Urgency.NORMAL);
             });
+        }
+        if (dice.chance(0.3)) {
+            room.site.broker().tap();
         }
         int faults = dice.between(0, 8);
         IntStream.range(0, faults).forEach(each -> planFault());
@@ -120,12 +116,15 @@ public final class ValveSoak {
         String name = name();
         SimulatedValve valve = requireNonNull(room.valves.get(name));
         String bad = dice.pick(BAD_PAYLOADS);
-        switch (dice.between(0, 10)) {
+        switch (dice.between(0, 14)) {
             case 0, 1 -> strike("the broker is down", room.site.broker()::stop);
             case 2, 3 ->
                 strike(name + " is dead", begins -> {
                     valve.die(begins);
-                    at(dice.between(1, 30) * SECOND_US, "the bridge of " + name + " restarts", valve::restartBridge);
+                    at(dice.between(1, 30) * SECOND_US, "the bridge of " + name + " restarts", () -> {
+                        valve.stopBridge(true);
+                        valve.stopBridge(false);
+                    });
                 });
             case 4, 5 -> node(Target.GATEWAY, PlantRoom.GATEWAY);
             case 6 -> node(Target.COORDINATOR, Play.coordinator(1));
@@ -135,7 +134,13 @@ public final class ValveSoak {
                         "the damper is dead",
                         begins -> room.site.campus().fault(Target.DEVICE, PlantRoom.DAMPER, Action.KILL, begins));
             case 9 ->
-                at(moment(), name + " floods", () -> IntStream.range(0, 500).forEach(each -> valve.repeatState()));
+                at(moment(), name + " floods", () -> IntStream.range(0, 500).forEach(each -> valve.resend(1)));
+            case 10 -> strike("the bridge of " + name + " is down", valve::stopBridge);
+            case 11, 12 -> strike("the bridge of " + name + " holds its messages", valve::cutLine);
+            case 13 -> {
+                int last = dice.between(2, 20);
+                at(moment(), name + " is sent again, " + last + " messages", () -> valve.resend(last));
+            }
             default -> at(moment(), name + " publishes " + bad, () -> valve.publishVerbatim(bad));
         }
     }
@@ -204,6 +209,7 @@ public final class ValveSoak {
                 valve.commands,
                 valve.positions,
                 valve.temperatures,
+                valve.transmittedUs,
                 ValveRoom.PERIODS_IN_AN_AGE * valve.habits.periodUs(),
                 valve.position());
         story.add(name + ": " + valve.habits + " " + told);

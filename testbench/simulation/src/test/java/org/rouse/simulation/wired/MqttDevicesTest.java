@@ -3,12 +3,13 @@ package org.rouse.simulation.wired;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.rouse.knownbugs.KnownBug;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.HandBack;
@@ -22,7 +23,6 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.simulation.equipment.SimulatedValve;
-import org.rouse.simulation.equipment.SimulatedValve.Echo;
 import org.rouse.simulation.equipment.SimulatedValve.Habits;
 import org.rouse.simulation.equipment.SimulatedValve.Style;
 
@@ -33,8 +33,8 @@ class MqttDevicesTest {
     private static final String DAMPER = "; put b/damper (\"position\", 60)";
 
     @Test
-    void aLostCommandStaysPendingThroughItsEchoAndIsRepeatedUntilTheValveReportsIt() {
-        Ward ward = new Ward(Style.LORAWAN, Echo.BARE);
+    void aLostCommandStaysPendingAndIsRepeatedUntilTheValveReportsIt() {
+        Ward ward = new Ward(Style.LORAWAN);
         ward.valve.loseCommands(1);
         assertThat(ward.commit(PUT).getOps(0).getNoVote()).isTrue();
         ward.pass(40);
@@ -42,33 +42,21 @@ class MqttDevicesTest {
         assertThat(ward.alarms()).containsExactly("overdue");
 
         ward.valve.loseCommands(0);
-        ward.pass(20);
+        ward.pass(40);
 
         assertThat(ward.lastPart()).isEqualTo(PartState.State.APPLIED);
         assertThat(ward.valve.position()).isEqualTo(60);
     }
 
     @Test
-    void anEchoThatTheBridgeKeepsInItsLaterReportsNeverCounts() {
-        Ward ward = new Ward(Style.LORAWAN, Echo.KEPT);
-        ward.valve.loseCommands(1);
-        ward.commit(PUT);
-        ward.pass(60);
-
-        assertThat(ward.lastPart()).isEqualTo(PartState.State.OVERDUE);
-    }
-
-    @Test
     void anOptimisticZigbee2mqttIsSentNothingUntilThatIsTurnedOff() {
-        Ward ward = new Ward(Style.ZIGBEE, Echo.NONE);
-        ward.valve.announce(true);
-        ward.pass(10);
+        Ward ward = new Ward(Style.ZIGBEE_AS_SHIPPED);
         assertThat(ward.submit(PUT, Urgency.NORMAL).getOutcome()).isEqualTo(Outcome.ABORTED);
         assertThat(ward.valve.commands).isEmpty();
         assertThat(ward.alarms()).contains("fault");
 
-        ward.valve.announce(false);
-        ward.pass(5);
+        ward.valve.configure(false);
+        ward.pass(15);
         ward.commit(PUT);
 
         assertThat(ward.lastPart()).isEqualTo(PartState.State.APPLIED);
@@ -76,9 +64,10 @@ class MqttDevicesTest {
 
     @Test
     void aReportFromBeforeTheCommandDoesNotConfirmItAndRepeatsDoNotPileUpAtTheBridge() {
-        Ward ward = new Ward(Style.ZIGBEE, Echo.NONE);
+        Ward ward = new Ward(Style.ZIGBEE);
+        ward.valve.moveTo(60);
         ward.valve.die(true);
-        ward.commit("put b/valve-0 (\"position\", 0)");
+        ward.commit(PUT);
         ward.pass(60);
 
         assertThat(ward.lastPart()).isEqualTo(PartState.State.OVERDUE);
@@ -86,17 +75,17 @@ class MqttDevicesTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"ZIGBEE", "LORAWAN"})
     void aDeadValveAbortsWhateverItsBridgeRepeatsAndItsBrokerRetains(Style style) {
-        Ward ward = new Ward(style, Echo.NONE);
+        Ward ward = new Ward(style);
         ward.valve.die(true);
         ward.pass(31);
-        ward.valve.restartBridge();
+        ward.valve.resend(3);
         assertThat(ward.submit(READ, Urgency.NORMAL).getReason()).isEqualTo(Reason.UNREACHABLE);
 
         ward.strikeGateway(Action.KILL, 1);
         ward.pass(10);
-        ward.valve.restartBridge();
+        ward.valve.resend(3);
 
         assertThat(ward.submit("without votes; " + PUT + DAMPER, Urgency.NORMAL).getReason())
                 .isEqualTo(Reason.UNREACHABLE);
@@ -105,7 +94,7 @@ class MqttDevicesTest {
 
     @Test
     void aReportThatWaitedForAPausedGatewayIsAsOldAsThePause() {
-        Ward ward = new Ward(Style.LORAWAN, Echo.NONE);
+        Ward ward = new Ward(Style.LORAWAN);
         ward.room.clock.after(15_000_000, () -> ward.valve.die(true));
         ward.strikeGateway(Action.PAUSE, 60);
         ward.pass(8);
@@ -126,7 +115,7 @@ class MqttDevicesTest {
                 "without votes; " + PUT + "; put b/damper (\"position\", 101)|NORMAL|outside the range"
             })
     void aClientIsToldWhatAValveMayNotDoAndNothingIsSent(String lines, Urgency urgency, String why) {
-        Ward ward = new Ward(Style.ZIGBEE, Echo.NONE);
+        Ward ward = new Ward(Style.ZIGBEE);
 
         assertThat(ward.submit(lines, urgency).getDetail()).contains(why);
         assertThat(ward.valve.commands).isEmpty();
@@ -134,7 +123,7 @@ class MqttDevicesTest {
 
     @Test
     void aValveSharesATransactionThatSaysSoAndItsSensorNeedsNoSuchWords() {
-        Ward ward = new Ward(Style.ZIGBEE, Echo.NONE);
+        Ward ward = new Ward(Style.ZIGBEE);
 
         assertThat(ward.commit("without votes\n" + PUT + DAMPER).getOpsList())
                 .filteredOn(Op::getNoVote)
@@ -145,7 +134,7 @@ class MqttDevicesTest {
 
     @Test
     void aValveThatIsTurnedByHandIsLeftAloneUntilItIsHandedBack() {
-        Ward ward = new Ward(Style.ZIGBEE, Echo.NONE);
+        Ward ward = new Ward(Style.ZIGBEE);
         ward.commit(PUT);
         ward.valve.moveTo(5);
         ward.pass(30);
@@ -158,10 +147,9 @@ class MqttDevicesTest {
         assertThat(ward.valve.position()).isEqualTo(60);
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void aValveThatJoinsAgainClosedShowsAnOverride(Echo echo) {
-        Ward ward = new Ward(Style.LORAWAN, echo);
+    @Test
+    void aValveThatJoinsAgainClosedShowsAnOverride() {
+        Ward ward = new Ward(Style.LORAWAN);
         ward.commit(PUT);
         ward.valve.joinAgainAt(0);
         ward.pass(15);
@@ -174,7 +162,7 @@ class MqttDevicesTest {
 
     @Test
     void aValveThatJoinsAgainAtItsPendingCommandConfirmsIt() {
-        Ward ward = new Ward(Style.LORAWAN, Echo.NONE);
+        Ward ward = new Ward(Style.LORAWAN);
         ward.valve.loseCommands(1);
         ward.commit(PUT);
         ward.valve.joinAgainAt(60);
@@ -183,44 +171,79 @@ class MqttDevicesTest {
         assertThat(ward.lastPart()).isEqualTo(PartState.State.APPLIED);
     }
 
+    /** zigbee-same-command-blocks-a-valve */
     @Test
-    void aChangeThatFirstCameUnderARepeatedStampIsAnOverrideOnceAReportHasItToo() {
-        Ward ward = new Ward(Style.LORAWAN, Echo.NONE);
+    void aCommandThatMovesNothingIsConfirmedByAsking() {
+        Ward ward = new Ward(Style.ZIGBEE);
         ward.commit(PUT);
-        ward.valve.die(true);
-        for (String message : List.of("100,60", "100,5", "101,5")) {
-            ward.valve.publishVerbatim(
-                    "{\"fCnt\":" + message.replace(",", ",\"object\":{\"temperature\":20,\"position\":") + "}}");
-            ward.pass(2);
+        ward.commit(PUT);
+
+        assertThat(ward.lastPart()).isEqualTo(PartState.State.APPLIED);
+        assertThat(ward.valve.commands).hasSize(2);
+    }
+
+    /** mqtt-command-to-nobody-is-not-repeated. A tap on the broker keeps it from saying so, and Zigbee2MQTT announces its return. */
+    @ParameterizedTest
+    @CsvSource({"LORAWAN, false", "ZIGBEE, false", "ZIGBEE, true"})
+    void aCommandThatReachedNoBridgeIsRepeatedBeforeTheNextReport(Style style, boolean isTapped) {
+        Ward ward = new Ward(new Habits(style, true, false, 3_600_000_000L, 100_000));
+        if (isTapped) {
+            ward.room.site.broker().tap();
         }
-
-        assertThat(ward.alarms()).contains("override");
-    }
-
-    @Test
-    @KnownBug(name = "mqtt-echo-passes-for-a-report", failsWith = "a command that was only echoed")
-    void anEchoWithTheStampOfAReportThatWasMissedConfirmsNothing() {
-        Ward ward = new Ward(Style.LORAWAN, Echo.NONE);
-        ward.valve.die(true);
+        ward.valve.moveTo(1);
+        ward.pass(5);
+        ward.valve.cutLine(true);
         ward.commit(PUT);
-        ward.valve.publishVerbatim("{\"fCnt\":4,\"object\":{\"position\":60}}");
+        ward.pass(8);
+        ward.valve.cutLine(false);
+        ward.pass(6);
+
+        assertThat(ward.lastPart()).isEqualTo(PartState.State.APPLIED);
+        assertThat(ward.valve.commands).hasSize(1);
+    }
+
+    /** mqtt-put-is-never-applied, as in seed 97100193 of release 0.4.1. */
+    @Test
+    void repeatsDoNotPileUpBeforeTheNextCommandsOfASleepingValve() {
+        Ward ward = new Ward(new Habits(Style.LORAWAN, false, true, 10_000_000, 1_000_000));
+        for (int turn = 0; turn < 8; turn++) {
+            ward.commit("put b/valve-0 (\"position\", " + (turn % 2 == 0 ? 75 : 25) + ")");
+            for (int waitedS = 0; waitedS < 50 && ward.lastPart() != PartState.State.APPLIED; waitedS++) {
+                ward.pass(1);
+            }
+
+            assertThat(ward.lastPart()).as("command " + turn).isEqualTo(PartState.State.APPLIED);
+        }
+    }
+
+    /** mqtt-backlog-passes-for-fresh */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCountedReportThatABridgeDeliversLateIsNotFresh(boolean hasATime) {
+        Ward ward = new Ward(Style.LORAWAN);
+        ward.valve.die(true);
+        String time = hasATime ? "\"time\":\"" + Instant.ofEpochMilli(ward.room.clock.wallUs() / 1_000) + "\"," : "";
+        ward.pass(60);
+        ward.valve.publishVerbatim("{" + time + "\"fCnt\":4,\"object\":{\"position\":0,\"temperature\":20}}");
         ward.pass(2);
 
-        assertThat(ward.lastPart()).as("a command that was only echoed").isEqualTo(PartState.State.PENDING);
+        assertThat(ward.submit(READ, Urgency.NORMAL).getOutcome()).isEqualTo(Outcome.ABORTED);
+        assertThat(ward.alarms()).contains(hasATime ? "silent" : "fault");
     }
 
     @Test
-    @KnownBug(name = "mqtt-backlog-passes-for-fresh", failsWith = "a read of a valve that died a minute ago")
-    void aCountedReportThatABridgeDeliversLateIsNotFresh() {
-        Ward ward = new Ward(Style.LORAWAN, Echo.NONE);
+    void aReportThatWasHeldUpConfirmsNoLaterCommand() {
+        Ward ward = new Ward(Style.LORAWAN);
+        ward.room.site.broker().tap();
+        ward.valve.cutLine(true);
+        ward.valve.moveTo(60);
         ward.valve.die(true);
-        ward.pass(60);
-        ward.valve.publishVerbatim("{\"fCnt\":4,\"object\":{\"position\":0,\"temperature\":20}}");
+        ward.pass(5);
+        ward.commit(PUT);
+        ward.valve.cutLine(false);
         ward.pass(2);
 
-        assertThat(ward.submit(READ, Urgency.NORMAL).getOutcome())
-                .as("a read of a valve that died a minute ago")
-                .isEqualTo(Outcome.ABORTED);
+        assertThat(ward.lastPart()).isEqualTo(PartState.State.PENDING);
     }
 
     private static final class Ward {
@@ -228,8 +251,12 @@ class MqttDevicesTest {
         final SimulatedValve valve;
         private String lastKey = "";
 
-        Ward(Style style, Echo echo) {
-            room = new ValveRoom(1, List.of(new Habits(style, echo, true, false, 10_000_000, 100_000)));
+        Ward(Style style) {
+            this(new Habits(style, true, false, 10_000_000, 100_000));
+        }
+
+        Ward(Habits habits) {
+            room = new ValveRoom(1, List.of(habits));
             valve = requireNonNull(room.valves.get("b/valve-0"));
             pass(30);
         }

@@ -48,6 +48,7 @@ class ValveSoakTest {
                 List.of(new Event(sentS * S, 50)),
                 List.of(new Event(reportedS * S, 50)),
                 List.of(new Event(heardS * S, 20)),
+                List.of(heardS * S),
                 10 * S,
                 endsAt));
 

@@ -1,0 +1,28 @@
+package org.rouse.mqttdevices;
+
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * What a bridge may put into a device's messages that the device has not just sent. Each habit comes with what to do about it.
+ *
+ * @param cache it may repeat the last value of every field whenever the device transmits anything
+ * @param echo it may publish a command to this actuator as the device's state
+ * @param isVerbatim it is known to repeat nothing under an old stamp
+ */
+record BridgeHabits(Optional<String> cache, Function<MappedField, Optional<String>> echo, boolean isVerbatim) {
+    static final BridgeHabits VERBATIM = new BridgeHabits(Optional.empty(), field -> Optional.empty(), true);
+
+    /** The row's stamp vouches for its sensors, and nothing for its actuators. */
+    static final BridgeHabits UNKNOWN = new BridgeHabits(
+            Optional.empty(),
+            field -> Optional.of(
+                            "its bridge may publish commands as if they were its state; if it does not, write yes under mqtt_verbatim in devices.csv")
+                    .filter(advice -> field.isActuator()),
+            false);
+
+    /** Why no report of this actuator can be believed. */
+    Optional<String> objectionTo(MappedField actuator) {
+        return cache.or(() -> echo.apply(actuator));
+    }
+}
