@@ -28,6 +28,8 @@ So keys are random, and a repeat is known only until the id is used for somethin
 At first a repeat across a restart was a second hold, which seemed only to restart its time. It could also undo a release or a newer hold that came between, or be refused as busy after it had committed. The service restarts in 2 s, well within a client's retries.
 Now each write's transaction is a small file from before it is sent until it is forgotten. One file for all would be rewritten whole at each write, and a log would need compacting. The files are not synced, since no client retries through a machine's boot.
 
+Release 0.5.0 forgets a request once it has ended; see [the design](bacnet-writes-are-judged-at-their-commit.md).
+
 ## A paused building
 
 A paused building answers every look with the bags and health that it had as it stopped. On real processes a front end showed 450 ppm with no flag while the sensor stood at 900, and a write got no answer at all.

@@ -8,6 +8,6 @@
 
 **Fix.** A write that is queued when the site changes is answered `device-busy`.
 
-**Still open.** A write that has been sent when the edit is applied can commit, within its deadline. The coordinators would have to check the site's version at the commit, and a transaction carries none. The open case of this name in `checks/bugs` shows it.
+**The rest of the fix.** A write that had been sent could still commit. The shard now checks at the commit that its point is open; see [the design](bacnet-writes-are-judged-at-their-commit.md).
 
-**Test.** `SiteDeviceServerTest.aQueuedWriteDoesNotRunAfterAnEditHasClosedItsPoint`.
+**Test.** `SiteDeviceServerTest.aQueuedWriteDoesNotRunAfterAnEditHasClosedItsPoint`, `BacnetWritesTest`, and the case of this name in `checks/bugs`.

@@ -6,7 +6,7 @@
 
 **Cause.** Slots 3 to 8 are all `manual` holds, and 9 to 16 `normal` ones. Within a priority the newest hold wins, in the log and in the firmware.
 
-**Open.** These were weighed by reading, and none was built:
+**Fix.** Slots 9 and 10 are `manual`, and slots 3 to 7 are closed; see [the design](bacnet-writes-are-judged-at-their-commit.md). At first each option was passed over:
 
 | option | why not |
 |---|---|
@@ -16,4 +16,4 @@
 | Close slots 3 to 7, 9 and 10 | It breaks front ends that write there. |
 | Give each slot a level | It changes the radio protocol. |
 
-**Test.** The open case of this name in `checks/bugs`.
+**Test.** The case of this name in `checks/bugs`, and `SiteDeviceServerTest.noWriteIsTakenThatALaterHoldInALowerSlotWouldBeat`.

@@ -1,4 +1,4 @@
-"""A front end closes a damper at BACnet priority 3. A later write opens it at priority 8, which is lower. In BACnet the output follows its
+"""A front end closes a damper at BACnet priority 8. A later write opens it at priority 10, which is lower. In BACnet the output follows its
 highest filled slot, and a slot stays filled until it is relinquished. With --control the two writes come in the other order.
 """
 
@@ -6,7 +6,7 @@ from rig.bacnet import AO, ARRAY, served, start_server
 from rig.case import CONTROL, need, until, verdict, within
 from rig.lab import Lab
 
-HIGH, LOW = 3, 8
+HIGH, LOW = 8, 10
 lab = Lab({
     "gateways.csv": "gateway\nh/gw\n",
     "devices.csv": "device,gateway,wake_period_s,on_demand\nh/damper,h/gw,2,yes\n",

@@ -79,7 +79,7 @@ public final class BacnetExporter {
         this.loop = loop;
         this.log = log;
         numbers = new ObjectNumbers(choices.numbers);
-        RecentWrites recent = new RecentWrites(Path.of(choices.numbers + ".writes"), loop, log);
+        UnsettledWrites unsettled = new UnsettledWrites(Path.of(choices.numbers + ".writes"), log);
         ClusterWrites writes = new ClusterWrites(
                 this.cluster,
                 loop,
@@ -89,7 +89,7 @@ public final class BacnetExporter {
                 version -> this.cluster.status().siteVersion() == version,
                 device -> look(Names.building(device)));
         pointsCopy = Path.of(choices.numbers + ".points");
-        server = new SiteDeviceServer(choices.device, choices.writers, writes, recent, loop, node::send);
+        server = new SiteDeviceServer(choices.device, choices.writers, writes, unsettled, loop, node::send);
     }
 
     /** It answers nothing until it knows the site, or a front end would take its objects for deleted. It ends if the cluster turns its token away. */

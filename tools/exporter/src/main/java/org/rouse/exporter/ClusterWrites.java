@@ -37,14 +37,12 @@ record ClusterWrites(
 
     @Override
     public void submit(Transaction transaction, String why, long untilUs, Consumer<Fate> then) {
-        boolean isARepeat = untilUs == Long.MAX_VALUE;
         long leftUs = untilUs - loop.nowUs();
         long version = shownVersion.getAsLong();
         long queuedNs = System.nanoTime();
         workers.execute(() -> {
-            boolean starts =
-                    isARepeat || (mayStart(transaction, version) && (System.nanoTime() - queuedNs) / 1_000 <= leftUs);
-            Fate fate = starts ? run(transaction, why, isARepeat) : Fate.NOT_COMMITTED;
+            boolean starts = mayStart(transaction, version) && (System.nanoTime() - queuedNs) / 1_000 <= leftUs;
+            Fate fate = starts ? run(transaction, why) : Fate.NOT_COMMITTED;
             loop.execute(() -> then.accept(fate));
         });
     }
@@ -69,7 +67,7 @@ record ClusterWrites(
         return false;
     }
 
-    private Fate run(Transaction transaction, String why, boolean isARepeat) {
+    private Fate run(Transaction transaction, String why) {
         Fate fate = Fate.UNKNOWN;
         try {
             Answer answer = cluster.because(why).submit(transaction);
@@ -81,8 +79,7 @@ record ClusterWrites(
             var unused = refresh.test(FrontEndWrites.deviceOf(transaction));
         } catch (NoAnswerException | RejectedException failure) {
             log.accept(transaction.lines() + ": " + failure.getMessage());
-            boolean neverRuns = failure instanceof RejectedException rejected
-                    && (isARepeat ? rejected.status() == CONFLICT : rejected.status() != UNAUTHENTICATED);
+            boolean neverRuns = failure instanceof RejectedException rejected && rejected.status() != UNAUTHENTICATED;
             return fate == Fate.UNKNOWN && neverRuns ? Fate.NOT_COMMITTED : fate;
         }
         return fate;

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.rouse.bacnet.codec.BacnetError;
 import org.rouse.bacnet.codec.PropertyResult;
 import org.rouse.bacnet.codec.Tag;
@@ -19,34 +18,28 @@ import org.rouse.bacnet.codec.WriteProperty;
 import org.rouse.bacnet.link.BacnetAddress;
 import org.rouse.client.Transaction;
 import org.rouse.platform.Loop;
+import org.rouse.rules.BacnetSlots;
 import org.rouse.rules.Limits;
 import org.rouse.tuples.Value;
 
 /**
- * Turns BACnet writes into holds and releases. A client repeats a request under the same invoke id, and every repeat has the first one's key and answer. A device's writes
- * run one at a time, in the order in which they came, and none while an earlier one may still commit. Only the server's loop uses it.
+ * Turns BACnet writes into holds and releases. A device's writes run one at a time, in the order in which they came, and none while an
+ * earlier one may still commit. Only the server's loop uses it.
  *
- * <pre>
- * waiting --its turn--> running --an outcome--> answered;   running --no outcome--> unknown --a repeat--> waiting
- * </pre>
+ * <p>A client repeats a request under the same invoke id, and may use that id for the same write again once it is answered. So a request
+ * is a repeat only while the first waits or runs. After that it runs anew, as at any BACnet device.
  */
 final class FrontEndWrites {
-    /** A client gives up after some four tries, 3 to 6 s apart. */
-    static final long REPEATS_WITHIN_US = 30_000_000;
-
     private static final long LONGEST_WAIT_US = 5_000_000;
     private static final int MOST_WAITING = 256;
-    private static final int MOST_REMEMBERED = 65_536;
-    /** Life safety must not run out, as a hold does, and slot 6 is a controller's own. */
-    private static final Set<Integer> CLOSED_SLOTS = Set.of(1, 2, 6);
 
     private final Loop loop;
     private final Set<String> writers;
     private final SiteView view;
     private final Submitter submitter;
-    private final RecentWrites recent;
+    private final UnsettledWrites unsettled;
     private final SlotOrder slots;
-    private final Map<Invocation, Order> remembered = new HashMap<>();
+    private final Map<Invocation, Order> awaited = new HashMap<>();
     private final Map<String, Queue<Order>> queues = new HashMap<>();
     private int waiting;
     private boolean knowsTheSite;
@@ -60,9 +53,8 @@ final class FrontEndWrites {
         void settle(Transaction transaction, Runnable then);
     }
 
-    /** How far a write has got. */
+    /** How a write has ended. */
     enum Fate {
-        WAITING,
         COMMITTED,
         NOT_COMMITTED,
         /** Not committed, since a {@code safety} put has latched the output. A front end cannot name that. */
@@ -70,58 +62,43 @@ final class FrontEndWrites {
         UNKNOWN
     }
 
-    private record Invocation(BacnetAddress client, int invoke) {
-        String fileName() {
-            return (client + " " + invoke).replaceAll("[ :]", "-");
-        }
-    }
+    private record Invocation(BacnetAddress client, int invoke) {}
 
     private static final class Order {
         final Invocation invocation;
         final WriteProperty write;
         final Consumer<Optional<BacnetError>> answer;
         final ServedPoint point;
-
-        @Nullable
-        Transaction transaction;
-
-        Fate fate = Fate.UNKNOWN;
-        BacnetError refusal = BacnetError.OPERATIONAL_PROBLEM;
-        /** A first try that cannot start by then is given up. */
-        long untilUs;
+        /** It is given up if it cannot start by then. */
+        final long untilUs;
 
         /** The site has changed since the write was admitted. */
         boolean crossesAnEdit;
 
-        Loop.Timer forgetting = () -> {};
-
-        Order(Invocation invocation, WriteProperty write, Consumer<Optional<BacnetError>> answer, ServedPoint point) {
+        Order(
+                Invocation invocation,
+                WriteProperty write,
+                Consumer<Optional<BacnetError>> answer,
+                ServedPoint point,
+                long untilUs) {
             this.invocation = invocation;
             this.write = write;
             this.answer = answer;
             this.point = point;
-        }
-
-        /** While the outcome is unknown nothing is said, since an error would mean that nothing changed. */
-        void answerIfKnown() {
-            if (fate == Fate.LATCHED) {
-                answer.accept(Optional.of(BacnetError.WRITE_ACCESS_DENIED));
-            } else if (fate == Fate.COMMITTED || fate == Fate.NOT_COMMITTED) {
-                answer.accept(fate == Fate.COMMITTED ? Optional.empty() : Optional.of(refusal));
-            }
+            this.untilUs = untilUs;
         }
     }
 
-    FrontEndWrites(Loop loop, Set<String> writers, SiteView view, Submitter submitter, RecentWrites recent) {
+    FrontEndWrites(Loop loop, Set<String> writers, SiteView view, Submitter submitter, UnsettledWrites unsettled) {
         this.loop = loop;
         this.writers = writers;
         this.view = view;
         this.submitter = submitter;
-        this.recent = recent;
+        this.unsettled = unsettled;
         slots = new SlotOrder(loop, view);
         loop.execute(() -> {
-            recent.load();
-            recent.unsettled().forEach(this::settle);
+            unsettled.load();
+            unsettled.all().forEach(this::settle);
         });
     }
 
@@ -138,7 +115,7 @@ final class FrontEndWrites {
 
     /** A client that uses an invoke id for something else is done with the write that had it. */
     void reused(BacnetAddress client, int invoke) {
-        forget(new Invocation(client, invoke));
+        awaited.remove(new Invocation(client, invoke));
     }
 
     void write(
@@ -148,54 +125,35 @@ final class FrontEndWrites {
             WriteProperty write,
             Consumer<Optional<BacnetError>> answer) {
         Invocation invocation = new Invocation(from, invoke);
-        Order order = remembered.get(invocation);
+        Order order = awaited.get(invocation);
+        if (order != null && order.write.equals(write)) {
+            return;
+        }
+        awaited.remove(invocation);
         Optional<BacnetError> objection = objection(from, point, write);
-        if (order == null || !order.write.equals(write)) {
-            Transaction beforeRestart = recent.recall(invocation.fileName(), write);
-            if (beforeRestart == null) {
-                forget(invocation);
-                if (objection.isPresent()) {
-                    answer.accept(objection);
-                    return;
-                }
-            }
-            order = new Order(invocation, write, answer, point);
-            order.transaction = beforeRestart;
-            remembered.put(invocation, order);
-            forgetLater(order);
-        }
-        if (order.fate == Fate.UNKNOWN && objection.isEmpty()) {
-            enqueue(order, point.subject());
+        if (objection.isPresent()) {
+            refuse(write, objection.get(), answer);
         } else {
-            order.answerIfKnown();
+            enqueue(new Order(invocation, write, answer, point, loop.nowUs() + LONGEST_WAIT_US), point.subject());
         }
     }
 
-    private boolean isRemembered(Order order) {
-        return order.equals(remembered.get(order.invocation));
-    }
-
-    private void forgetLater(Order order) {
-        order.forgetting = loop.after(REPEATS_WITHIN_US, () -> {
-            if (isRemembered(order)) {
-                forget(order.invocation);
-            }
-        });
-    }
-
-    private void forget(Invocation invocation) {
-        remembered.remove(invocation);
-        recent.forget(invocation.fileName());
+    /** While the same write may still commit nothing is said, since an error would mean that nothing changes. */
+    private void refuse(WriteProperty write, BacnetError error, Consumer<Optional<BacnetError>> answer) {
+        if (!unsettled.has(write)) {
+            answer.accept(Optional.of(error));
+        }
     }
 
     private Optional<BacnetError> objection(BacnetAddress from, ServedPoint point, WriteProperty write) {
-        if (!writers.contains(from.host().ip())
-                || point.listed().openFor().isZero()
-                || CLOSED_SLOTS.contains(write.slot())) {
+        if (!writers.contains(from.host().ip()) || point.listed().openFor().isZero() || SlotOrder.isClosedTo(write)) {
             return Optional.of(BacnetError.WRITE_ACCESS_DENIED);
         }
         if (!write.value().equals(List.of(Tag.NULL))) {
-            Optional<BigDecimal> number = new PropertyResult.Contents(write.value()).decimal();
+            Optional<BigDecimal> number = new PropertyResult.Contents(write.value())
+                    .single()
+                    .filter(point.type().isBinary() ? Tag::isEnumerated : Tag::isReal)
+                    .flatMap(Tag::decimal);
             if (number.isEmpty()) {
                 return Optional.of(BacnetError.INVALID_DATA_TYPE);
             }
@@ -209,14 +167,13 @@ final class FrontEndWrites {
         boolean isBusy = !knowsTheSite
                 || view.isStale(point.subject())
                 || view.standsStill(point.subject())
-                || waiting >= MOST_WAITING
-                || remembered.size() >= MOST_REMEMBERED;
+                || waiting >= MOST_WAITING;
         return isBusy ? Optional.of(BacnetError.DEVICE_BUSY) : Optional.empty();
     }
 
     /** NULL empties a slot whoever filled it, so it also ends the holds of other writers there. */
     private Transaction transaction(BacnetAddress from, ServedPoint point, WriteProperty write) {
-        String owner = ServedPoint.owner(from.host(), write.slot());
+        String owner = BacnetSlots.owner(from.host().ip(), write.slot());
         String target = point.subject() + " (" + Value.of(point.listed().point().name());
         String lines = write.value()
                 .get(0)
@@ -227,21 +184,21 @@ final class FrontEndWrites {
                 .orElseGet(() -> Stream.concat(
                                 Stream.of(owner),
                                 point.holds(view).stream()
-                                        .filter(hold ->
-                                                ServedPoint.writtenSlot(hold).equals(Optional.of(write.slot())))
+                                        .filter(hold -> ServedPoint.isWrittenTo(write.slot(), hold))
                                         .map(hold -> String.valueOf(hold.owner())))
                         .distinct()
                         .map(each -> "release " + target + ") as " + each)
                         .collect(Collectors.joining("\n")));
         Transaction usual = Transaction.of(lines);
-        return new Transaction("bacnet-" + usual.key(), lines, usual.deadline(), SlotOrder.priorityOf(write.slot()));
+        return new Transaction(
+                "bacnet-" + usual.key(),
+                lines,
+                usual.deadline(),
+                BacnetSlots.priorityOf(write.slot()).word());
     }
 
     private void enqueue(Order order, String device) {
-        order.fate = Fate.WAITING;
-        order.crossesAnEdit = false;
-        order.forgetting.cancel();
-        order.untilUs = order.transaction == null ? loop.nowUs() + LONGEST_WAIT_US : Long.MAX_VALUE;
+        awaited.put(order.invocation, order);
         waiting++;
         Queue<Order> queue = queues.computeIfAbsent(device, first -> new ArrayDeque<>());
         queue.add(order);
@@ -256,44 +213,46 @@ final class FrontEndWrites {
             queues.remove(device);
             return;
         }
-        Transaction transaction = order.transaction != null
-                ? order.transaction
-                : transaction(order.invocation.client, order.point, order.write);
         Optional<BacnetError> objection = order.crossesAnEdit
-                        || recent.unsettled().stream()
-                                .anyMatch(other -> !other.equals(transaction)
-                                        && deviceOf(other).equals(device))
+                        || unsettled.all().stream()
+                                .anyMatch(other -> deviceOf(other).equals(device))
                 ? Optional.of(BacnetError.DEVICE_BUSY)
                 : slots.objection(order.point, order.write);
         if (objection.isPresent()) {
-            order.refusal = objection.get();
-            endFirst(queue, device, order.transaction == null ? Fate.NOT_COMMITTED : Fate.UNKNOWN);
+            endFirst(queue, device, () -> refuse(order.write, objection.get(), order.answer));
             return;
         }
-        order.transaction = transaction;
-        recent.save(isRemembered(order) ? order.invocation.fileName() : null, order.write, transaction);
-        submitter.submit(transaction, "a BACnet write from " + order.invocation.client, order.untilUs, fate -> {
+        Transaction transaction = transaction(order.invocation.client, order.point, order.write);
+        unsettled.add(order.write, transaction);
+        String why = "a BACnet write from " + order.invocation.client;
+        submitter.submit(transaction, why, order.untilUs, fate -> {
             if (fate == Fate.UNKNOWN) {
                 settle(transaction);
-            } else {
-                recent.settled(transaction);
+                endFirst(queue, device, () -> {});
+                return;
             }
+            unsettled.settled(transaction);
             if (fate == Fate.COMMITTED) {
                 slots.committed(order.point, order.write);
             }
-            endFirst(queue, device, fate);
+            Optional<BacnetError> error = fate == Fate.COMMITTED
+                    ? Optional.empty()
+                    : Optional.of(
+                            fate == Fate.LATCHED ? BacnetError.WRITE_ACCESS_DENIED : BacnetError.OPERATIONAL_PROBLEM);
+            endFirst(queue, device, () -> order.answer.accept(error));
         });
     }
 
     private void settle(Transaction transaction) {
-        submitter.settle(transaction, () -> recent.settled(transaction));
+        submitter.settle(transaction, () -> unsettled.settled(transaction));
     }
 
-    private void endFirst(Queue<Order> queue, String device, Fate fate) {
+    /** An answer under an invoke id that has been used again would pass for that of the later request. */
+    private void endFirst(Queue<Order> queue, String device, Runnable answer) {
         Order order = queue.remove();
-        order.fate = fate;
-        order.answerIfKnown();
-        forgetLater(order);
+        if (awaited.remove(order.invocation, order)) {
+            answer.run();
+        }
         waiting--;
         runFirst(queue, device);
     }

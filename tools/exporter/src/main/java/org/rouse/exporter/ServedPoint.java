@@ -6,44 +6,33 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rouse.bacnet.codec.EngineeringUnits;
 import org.rouse.bacnet.codec.PropertyRef;
 import org.rouse.bacnet.codec.Tag;
 import org.rouse.client.Hold;
+import org.rouse.rules.BacnetSlots;
+import org.rouse.rules.Priority;
 import org.rouse.site.BacnetType;
 import org.rouse.site.ListedPoint;
 import org.rouse.site.Point;
-import org.rouse.site.UdpAddress;
 
 /** A sensor as an input, or an actuator as an output whose priority array shows its holds. */
 record ServedPoint(ListedPoint listed) implements ServedObject {
-    static final int OPERATOR_SLOT = 8;
-
-    private static final Map<String, Integer> SLOTS =
-            Map.of("safety", 2, "manual", OPERATOR_SLOT, "normal", 11, "comfort", PropertyRef.SLOTS);
     private static final Set<String> HEARD = Set.of("ok", "low-battery", "override", "fault");
-    private static final Pattern WRITERS_OWNER = Pattern.compile("client:bacnet:[0-9.]+:(1[0-6]|[1-9])");
 
-    /** The owner of the hold that a write from this address to this slot makes. */
-    static String owner(UdpAddress writer, int slot) {
-        return "client:bacnet:" + writer.ip() + ":" + slot;
-    }
-
-    /** The slot that a BACnet write gave for this hold, if one made it. */
-    static Optional<Integer> writtenSlot(Hold hold) {
-        return Optional.of(WRITERS_OWNER.matcher(String.valueOf(hold.owner())))
-                .filter(Matcher::matches)
-                .map(owner -> Integer.valueOf(owner.group(1)));
+    /** Whether a BACnet write to this slot made the hold. */
+    static boolean isWrittenTo(int slot, Hold hold) {
+        return BacnetSlots.writtenBy(String.valueOf(hold.owner())).equals(OptionalInt.of(slot));
     }
 
     static int slotOf(Hold hold) {
-        return writtenSlot(hold).orElse(SLOTS.getOrDefault(hold.priority(), PropertyRef.SLOTS));
+        return BacnetSlots.of(
+                String.valueOf(hold.owner()), Priority.valueOf(hold.priority().toUpperCase(Locale.ROOT)));
     }
 
     static boolean canShow(Point point) {

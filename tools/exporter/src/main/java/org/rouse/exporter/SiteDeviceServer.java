@@ -41,13 +41,13 @@ final class SiteDeviceServer {
             int number,
             Set<String> writers,
             FrontEndWrites.Submitter submitter,
-            RecentWrites recent,
+            UnsettledWrites unsettled,
             Loop loop,
             BiConsumer<BacnetAddress, Apdu> network) {
         this.loop = loop;
         self = new IAm(number, Apdu.LARGEST_BYTES, IAm.SENDS_SEGMENTS, VENDOR);
         view = new SiteView(loop);
-        writes = new FrontEndWrites(loop, writers, view, submitter, recent);
+        writes = new FrontEndWrites(loop, writers, view, submitter, unsettled);
         objects = new SiteObjects(self, view, writes);
         server = new ObjectServer(self, objects, BacnetExporter.MOST_OBJECTS, loop, network);
         loop.execute(this::watchForStaleness);

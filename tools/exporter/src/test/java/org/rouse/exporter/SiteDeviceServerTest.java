@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +49,7 @@ class SiteDeviceServerTest {
     private static final BacnetAddress OTHER_DESK = address("10.0.0.6");
     private static final ObjectId OPEN = new ObjectId(1, 1);
     private static final ObjectId CLOSED = new ObjectId(1, 2);
+    private static final ObjectId SWITCH = new ObjectId(4, 1);
     private static final ObjectId HEALTH = new ObjectId(13, 1);
     private static final ObjectId ALARMS = new ObjectId(0, 1);
 
@@ -56,12 +59,12 @@ class SiteDeviceServerTest {
     private final List<Transaction> submitted = new ArrayList<>();
     private final Queue<Consumer<Fate>> running = new ArrayDeque<>();
     private final List<String> logged = new ArrayList<>();
-    private final Path recentWrites;
+    private final Path unsettledWrites;
     private Consumer<Runnable> settling = Runnable::run;
     private SiteDeviceServer server;
 
     SiteDeviceServerTest(@TempDir Path folder) {
-        recentWrites = folder.resolve("writes");
+        unsettledWrites = folder.resolve("writes");
         start();
     }
 
@@ -83,18 +86,20 @@ class SiteDeviceServerTest {
                         settling.accept(then);
                     }
                 },
-                new RecentWrites(recentWrites, clock, logged::add),
+                new UnsettledWrites(unsettledWrites, logged::add),
                 clock,
                 (to, apdu) -> sent.add(apdu));
         clock.advance(0);
         List<ListedPoint> points = ListedPoint.readAll(
-                "device,point,role,type,min,max,bacnet_open_s\nh/d,open,actuator,number,0,100,600\nh/d,closed,actuator,number");
+                "device,point,role,type,min,max,bacnet_open_s\nh/d,open,actuator,number,0,100,600\nh/d,closed,actuator,number\nh/d,on,actuator,boolean,,,600");
         server.show(
                 Map.of(
                         OPEN,
                         new ServedPoint(points.get(0)),
                         CLOSED,
                         new ServedPoint(points.get(1)),
+                        SWITCH,
+                        new ServedPoint(points.get(2)),
                         HEALTH,
                         new ServedObject.DeviceHealth("h/d"),
                         ALARMS,
@@ -119,50 +124,106 @@ class SiteDeviceServerTest {
         assertThat(sent).isEmpty();
 
         running.remove().accept(Fate.COMMITTED);
-        write(DESK, 1, Tag.ofReal(55.5f), 8);
 
-        assertThat(sent).hasSize(2).containsOnly(new Apdu.SimpleAck(1, WriteProperty.SERVICE));
+        assertThat(sent).containsExactly(new Apdu.SimpleAck(1, WriteProperty.SERVICE));
         assertThat(submitted)
                 .map(each -> each.priority() + " " + each.lines())
                 .containsExactly("manual hold h/d (\"open\", 55.5) for 600000ms as client:bacnet:10.0.0.5:8");
     }
 
+    /** bacnet-renewed-write-is-dropped */
+    @ParameterizedTest
+    @CsvSource({"COMMITTED, false", "NOT_COMMITTED, false", "UNKNOWN, false", "COMMITTED, true", "UNKNOWN, true"})
+    void theSameRequestIsANewWriteOnceTheFirstHasEnded(Fate fate, boolean restarts) {
+        write(DESK, 1, Tag.ofReal(55), 8);
+        running.remove().accept(fate);
+        sent.clear();
+        if (restarts) {
+            start();
+        }
+
+        write(DESK, 1, Tag.ofReal(55), 8);
+        assertThat(sent).isEmpty();
+        running.remove().accept(Fate.COMMITTED);
+
+        assertThat(submitted).map(Transaction::key).hasSize(2).doesNotHaveDuplicates();
+        assertThat(sent).containsExactly(new Apdu.SimpleAck(1, WriteProperty.SERVICE));
+        assertThat(unsettledWrites).isEmptyDirectory();
+    }
+
     @Test
-    void aWriteOfUnknownOutcomeGetsNoAnswerAndItsRepeatHasTheSameKey() {
+    void aWriteThatMayStillCommitGetsNoAnswerAndNorDoesItsRepeat() {
+        settling = then -> {};
         write(DESK, 1, Tag.ofReal(1), 16);
         running.remove().accept(Fate.UNKNOWN);
-        assertThat(sent).isEmpty();
 
         write(DESK, 1, Tag.ofReal(1), 16);
+
+        assertThat(sent).isEmpty();
+        assertThat(submitted).hasSize(1);
+    }
+
+    @Test
+    void aWriteIsNotAcknowledgedUnderAnInvokeIdThatALaterOneHasTaken() {
+        write(DESK, 1, Tag.ofReal(1), 8);
+        write(DESK, 1, Tag.ofReal(2), 8);
+
+        running.remove().accept(Fate.COMMITTED);
         running.remove().accept(Fate.NOT_COMMITTED);
 
-        assertThat(submitted).hasSize(2).containsOnly(submitted.get(0));
         assertThat(sent).containsExactly(new Apdu.Failed(1, WriteProperty.SERVICE, BacnetError.OPERATIONAL_PROBLEM));
     }
 
-    @ParameterizedTest
-    @CsvSource({"5, 55, false, 1", "31, 55, false, 2", "5, 56, false, 2", "5, 55, true, 2"})
-    void aRestartedServerGivesARepeatItsFirstKeyAndAnyOtherWriteANewOne(
-            int downS, float value, boolean idIsReused, int transactions) {
-        write(DESK, 0, Tag.ofReal(55), 8);
-        if (idIsReused) {
-            assertThat(read(OPEN, PropertyRef.PRESENT_VALUE)).hasSize(1);
-        }
-        running.clear();
-        startUs = downS * 1_000_000L;
+    @Test
+    void aWriteThatTheLastReleaseLeftIsSettled() throws IOException {
+        Files.writeString(
+                Files.createDirectories(unsettledWrites).resolve("10.0.0.5-47808-1"),
+                "1800000000000000 bacnet-1 10000 manual\nhold h/d (\"open\", 5) for 1ms as client:bacnet:10.0.0.5:8\n0c\n");
+
         start();
 
-        write(DESK, 0, Tag.ofReal(value), 8);
-        running.remove().accept(Fate.COMMITTED);
-        clock.advance(FrontEndWrites.REPEATS_WITHIN_US);
+        assertThat(unsettledWrites).isEmptyDirectory();
+    }
 
-        assertThat(Set.copyOf(submitted)).hasSize(transactions);
-        assertThat(sent).containsExactly(new Apdu.SimpleAck(0, WriteProperty.SERVICE));
-        assertThat(recentWrites).isEmptyDirectory();
+    @Test
+    void anAnalogOutputTakesOnlyARealAndABinaryOneOnlyAnEnumeration() {
+        List<Tag> values = List.of(Tag.ofReal(1), Tag.ofEnumerated(1), Tag.ofUnsigned(1), Tag.of(true), Tag.of("1"));
+        for (ObjectId object : List.of(OPEN, SWITCH)) {
+            for (Tag value : values) {
+                sent.clear();
+                server.receive(
+                        DESK,
+                        Apdu.Confirmed.of(
+                                1,
+                                WriteProperty.SERVICE,
+                                WriteProperty.of(object, value, 8).encode()));
+                if (!running.isEmpty()) {
+                    running.remove().accept(Fate.COMMITTED);
+                }
+
+                assertThat(sent)
+                        .containsExactly(
+                                value.equals(values.get(object.equals(OPEN) ? 0 : 1))
+                                        ? new Apdu.SimpleAck(1, WriteProperty.SERVICE)
+                                        : new Apdu.Failed(1, WriteProperty.SERVICE, BacnetError.INVALID_DATA_TYPE));
+            }
+        }
+    }
+
+    /** later-hold-beats-a-bacnet-write. The newest hold of a priority wins, and those of rules and people show in slots 8 and 11. */
+    @ParameterizedTest
+    @CsvSource({"3,", "4,", "5,", "7,", "8, manual", "9, manual", "10, manual", "11, normal", "16, normal"})
+    void noWriteIsTakenThatALaterHoldInALowerSlotWouldBeat(int slot, @Nullable String priority) {
+        write(DESK, 1, Tag.ofReal(1), slot);
+
+        assertThat(submitted)
+                .map(Transaction::priority)
+                .isEqualTo(Stream.ofNullable(priority).toList());
     }
 
     @Test
     void aRestartedServerDoesNotRefuseAWriteThatMayHaveCommitted() {
+        settling = then -> {};
         write(DESK, 1, Tag.ofReal(55), 8);
         start();
         server.siteIsOutdated();
@@ -174,7 +235,7 @@ class SiteDeviceServerTest {
 
     @Test
     void aWriteThatCannotBeSavedStillRuns() throws IOException {
-        Files.writeString(recentWrites, "no folder");
+        Files.writeString(unsettledWrites, "no folder");
 
         write(DESK, 1, Tag.ofReal(55), 8);
 
@@ -209,10 +270,10 @@ class SiteDeviceServerTest {
     @Test
     void anInvokeIdThatHasBeenUsedForSomethingElseMakesANewWrite() {
         write(DESK, 0, Tag.ofReal(1), 8);
-        running.remove().accept(Fate.COMMITTED);
         assertThat(read(OPEN, PropertyRef.PRESENT_VALUE)).hasSize(1);
 
         write(DESK, 0, Tag.ofReal(1), 8);
+        running.remove().accept(Fate.COMMITTED);
 
         assertThat(submitted).map(Transaction::key).hasSize(2).doesNotHaveDuplicates();
     }
@@ -258,7 +319,7 @@ class SiteDeviceServerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 8, false", "9, 16, false", "8, 3, true", "8, 8, true", "8, 9, true"})
+    @CsvSource({"3, 8, false", "8, 9, false", "12, 16, false", "9, 8, true", "8, 8, true", "8, 11, true"})
     void aWriteNeverTakesTheOutputFromAHigherSlot(int filled, int written, boolean runs) {
         tell("ok", 20, hold(0, "client:bacnet:10.0.0.6:" + filled, true));
 
@@ -276,8 +337,8 @@ class SiteDeviceServerTest {
     @CsvSource({"COMMITTED, 1", "UNKNOWN, 1", "NOT_COMMITTED, 2"})
     void aHigherWriteCountsBeforeAnyLookHasShownItsHold(Fate fate, int transactions) {
         settling = then -> {};
-        write(DESK, 1, Tag.ofReal(0), 3);
-        write(OTHER_DESK, 1, Tag.ofReal(100), 8);
+        write(DESK, 1, Tag.ofReal(0), 8);
+        write(OTHER_DESK, 1, Tag.ofReal(100), 9);
 
         running.remove().accept(fate);
 
@@ -338,9 +399,9 @@ class SiteDeviceServerTest {
 
     @Test
     void aSlotThatHasBeenRelinquishedRefusesNothing() {
-        write(DESK, 1, Tag.ofReal(0), 3);
-        write(DESK, 2, Tag.NULL, 3);
-        write(DESK, 3, Tag.ofReal(100), 8);
+        write(DESK, 1, Tag.ofReal(0), 8);
+        write(DESK, 2, Tag.NULL, 8);
+        write(DESK, 3, Tag.ofReal(100), 9);
 
         running.remove().accept(Fate.COMMITTED);
         running.remove().accept(Fate.COMMITTED);

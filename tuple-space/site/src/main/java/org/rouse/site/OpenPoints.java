@@ -38,6 +38,11 @@ final class OpenPoints {
                 Duration.ZERO);
     }
 
+    /** Each as its device and its name. */
+    List<List<String>> all() {
+        return List.copyOf(linesByPoint.keySet());
+    }
+
     void check(SiteDevice device) {
         for (Point point : linesByPoint.isEmpty() ? List.<Point>of() : device.points()) {
             Long line = linesByPoint.get(List.of(device.name(), point.name()));

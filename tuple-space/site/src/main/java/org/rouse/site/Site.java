@@ -22,6 +22,7 @@ import org.rouse.tuples.Tuple;
 public final class Site {
     private final List<SiteGateway> gateways;
     private final List<SiteDevice> devices;
+    private final List<List<String>> openToBacnet;
     private final List<StoreBag> bags;
     private final List<Rule> rules;
     private final List<Interlock> interlocks;
@@ -40,6 +41,7 @@ public final class Site {
     Site(
             List<SiteGateway> gateways,
             List<SiteDevice> devices,
+            List<List<String>> openToBacnet,
             List<StoreBag> bags,
             List<Rule> rules,
             List<Interlock> interlocks,
@@ -53,6 +55,7 @@ public final class Site {
             List<Mistake> warnings) {
         this.gateways = List.copyOf(gateways);
         this.devices = List.copyOf(devices);
+        this.openToBacnet = openToBacnet;
         this.bags = List.copyOf(bags);
         this.rules = List.copyOf(rules);
         this.interlocks = List.copyOf(interlocks);
@@ -90,6 +93,7 @@ public final class Site {
                 devices.stream()
                         .filter(device -> bagNames.contains(device.name()))
                         .toList(),
+                List.of(),
                 bags.stream()
                         .filter(bag -> bagNames.contains(bag.name()))
                         .map(bag -> new StoreBag(
@@ -118,6 +122,7 @@ public final class Site {
         return new Site(
                 gateways,
                 devices,
+                openToBacnet,
                 otherBags,
                 otherRules,
                 otherInterlocks,
@@ -133,6 +138,11 @@ public final class Site {
 
     public List<SiteGateway> gateways() {
         return gateways;
+    }
+
+    /** The points that take writes from BACnet, each as its device and its name. */
+    public List<List<String>> openToBacnet() {
+        return openToBacnet;
     }
 
     public List<SiteDevice> devices() {

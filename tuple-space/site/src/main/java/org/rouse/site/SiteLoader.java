@@ -103,6 +103,7 @@ public final class SiteLoader {
         Site site = new Site(
                 inventory.gateways(),
                 inventory.devices(),
+                inventory.open().all(),
                 book.bags(),
                 book.rules(),
                 book.interlocks(),

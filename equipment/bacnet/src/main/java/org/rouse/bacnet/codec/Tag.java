@@ -119,6 +119,14 @@ public record Tag(Form form, int number, ByteString bytes, List<Tag> children) {
         return is(BITS) && bytes.size() > 1 + bit / 8 && (bytes.byteAt(1 + bit / 8) & (0x80 >> (bit % 8))) != 0;
     }
 
+    public boolean isReal() {
+        return is(REAL);
+    }
+
+    public boolean isEnumerated() {
+        return is(ENUMERATED);
+    }
+
     public boolean isObjectId() {
         return is(OBJECT_ID) && bytes.size() == Integer.BYTES;
     }

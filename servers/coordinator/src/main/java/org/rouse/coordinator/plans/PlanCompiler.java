@@ -94,6 +94,9 @@ public final class PlanCompiler {
         compiler.book.keepTheRest();
         compiler.addBags();
         compiler.addRules(clusterVersion);
+        if (clusterVersion >= 6) {
+            BacnetSpecs.addOpenPoints(site, compiler::plan);
+        }
         AlarmSpecs.add(site, compiler::plan);
         site.interlocks().forEach(interlock -> compiler.plan(interlock.building())
                 .addInterlocks(InterlockIndex.spec(interlock)));
