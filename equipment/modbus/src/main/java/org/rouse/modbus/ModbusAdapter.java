@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.rouse.device.DevicePoint;
 import org.rouse.messages.ModbusMappings;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.ModbusSpec;
 import org.rouse.messages.proto.RegisterSpec;
@@ -49,7 +50,10 @@ public final class ModbusAdapter implements Adapter {
                                     ? Equipment.Reading.FEEDBACK
                                     : spec.getWriteOnly() ? Equipment.Reading.NONE : Equipment.Reading.DIRECT,
                             Equipment.Signal.valueOf(spec.getSignal().name()),
-                            new RegisterGauge(register));
+                            new RegisterGauge(register),
+                            new Equipment.Recovery(
+                                    spec.getWritesInDoubt(),
+                                    spec.hasRestartValue() ? Protos.value(spec.getRestartValue()) : null));
                 })
                 .toList();
         return Equipment.of(device, points, modbus, (int) digest(modbus));

@@ -32,6 +32,9 @@ final class ModbusPort implements Port {
     private static final long BUSY_PAUSE_US = 50_000;
     private static final int BUSY_PAUSES = 10;
 
+    private static final String NO_SAFE_ORDER =
+            "it takes one word at a time, and the mix may be out of range; set the point's write_function to 6 to allow that";
+
     private final ModbusSpec spec;
     private final List<Register> registers;
     /** Where each point that can be read is read. */
@@ -126,10 +129,19 @@ final class ModbusPort implements Port {
         Register register = registers.get(point);
         List<Integer> words = register.encode(value);
         Function function = functionFor(point);
+        if (!canWrite(point, value)) {
+            loop.execute(() -> then.accept(new Refused(NO_SAFE_ORDER)));
+            return;
+        }
         write(point, function, words, 0, untilUs, (answer, taken) -> {
             if (register.spec().getFunction() == Function.EITHER
                     && taken == 0
                     && answer.equals(new Declined(Declined.ILLEGAL_FUNCTION))) {
+                if (!maySplit(point, words)) {
+                    proven.put(point, Function.SINGLE);
+                    then.accept(new Refused(NO_SAFE_ORDER));
+                    return;
+                }
                 write(
                         point,
                         other(function),
@@ -141,6 +153,12 @@ final class ModbusPort implements Port {
                 then.accept(ended(point, function, answer, taken));
             }
         });
+    }
+
+    @Override
+    public boolean canWrite(int point, Value value) {
+        return functionFor(point) != Function.SINGLE
+                || maySplit(point, registers.get(point).encode(value));
     }
 
     @Override
@@ -159,6 +177,15 @@ final class ModbusPort implements Port {
     @Override
     public void close() {
         unit.leave();
+    }
+
+    /** The equipment acts on each mix of old and new words. One that may be out of range needs the site's leave. */
+    private boolean maySplit(int point, List<Integer> words) {
+        Register register = registers.get(point);
+        List<Integer> before = lastWords.get(point);
+        return register.width() == 1
+                || register.spec().getFunction() == Function.SINGLE
+                || (before != null && register.staysInRange(before, words));
     }
 
     private Function functionFor(int point) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,6 @@ import org.rouse.messages.proto.RegisterSpec.Format;
 import org.rouse.messages.proto.RegisterSpec.Table;
 import org.rouse.messages.proto.ValueData;
 import org.rouse.proxy.ReadbackCheck;
-import org.rouse.proxy.UptimeWrap;
 import org.rouse.tuples.Value;
 
 /** Where one point is in the equipment, and how its value is written there. */
@@ -47,19 +47,10 @@ record Register(
         return spec.getFormat() == Format.FLOAT32 || spec.getFormat() == Format.FLOAT64;
     }
 
-    /** Whether a counter with this reading is in the last 256th of what the register holds. */
-    boolean isAboutToWrap(Value reading) {
-        return !isFloat()
-                && reading instanceof Value.Decimal count
-                && raw(count.number()).doubleValue() >= countsToWrap() * 255 / 256;
-    }
-
-    boolean wrapsTo(Value before, Value reading, double seconds) {
-        return !isFloat()
-                && before instanceof Value.Decimal from
-                && reading instanceof Value.Decimal to
-                && UptimeWrap.explains(
-                        raw(from.number()).doubleValue(), raw(to.number()).doubleValue(), countsToWrap(), seconds);
+    Optional<ReadbackCheck.Count> count(Value reading) {
+        return !isFloat() && reading instanceof Value.Decimal count
+                ? Optional.of(new ReadbackCheck.Count(raw(count.number()).doubleValue(), countsToWrap()))
+                : Optional.empty();
     }
 
     private double countsToWrap() {
@@ -161,6 +152,16 @@ record Register(
                 orders(),
                 Comparator.comparingDouble((List<Integer> order) -> excess(mixes(before, written, order), min, max))
                         .thenComparingDouble(order -> excess(mixes(before, written, order), lower, upper)));
+    }
+
+    /** Whether function 6 can replace these words with no mix on the way that is outside the point's range, and beyond both values. */
+    boolean staysInRange(List<Integer> before, List<Integer> written) {
+        if (!(decode(before) instanceof Value.Decimal from)) {
+            return false;
+        }
+        BigDecimal lower = min == null ? null : min.min(from.number());
+        BigDecimal upper = max == null ? null : max.max(from.number());
+        return excess(mixes(before, written, writingOrder(before, written)), lower, upper) == 0;
     }
 
     /** Whether the reading has some words of the value and the others of {@code before}, as function 6 leaves them when it breaks off. */

@@ -1,6 +1,7 @@
 package org.rouse.modbus;
 
 import java.math.BigDecimal;
+import java.util.Optional;
 import org.rouse.messages.Protos;
 import org.rouse.proxy.ReadbackCheck;
 import org.rouse.tuples.Value;
@@ -46,13 +47,8 @@ record RegisterGauge(Register register) implements ReadbackCheck {
     }
 
     @Override
-    public boolean isAboutToWrap(Value reading) {
-        return register.isAboutToWrap(reading);
-    }
-
-    @Override
-    public boolean wrapsTo(Value before, Value reading, double seconds) {
-        return register.wrapsTo(before, reading, seconds);
+    public Optional<Count> count(Value reading) {
+        return register.count(reading);
     }
 
     private BigDecimal step() {

@@ -51,12 +51,17 @@ class ModbusPortTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 2", "4, 0"})
-    void aWideValueIsSplitOnlyForAUnitThatLacksFunction16(int exception, int wordsWritten) {
+    @CsvSource({"1, true, 2", "1, false, 0", "4, true, 0"})
+    void aWideValueIsSplitOnlyForAUnitThatLacksFunction16AndHasBeenRead(
+            int exception, boolean isRead, int wordsWritten) {
         line.exceptions = function -> function == 16 ? exception : 0;
         DeviceSpec.Builder spec = unit(1, 1);
         spec.getModbusBuilder().getRegistersBuilder(0).setFormat(RegisterSpec.Format.UINT32);
         Port port = line.connect(spec);
+        if (isRead) {
+            port.read(List.of(0), Port.Urgency.POLL, replies::add);
+            line.pass(2_000);
+        }
         write(port, 0, 0x10002);
         write(port, 0, 0x10002);
 

@@ -313,15 +313,35 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
                 || landed(point, seen.value).isPresent();
     }
 
-    /** Whether it is owed a start that would leave no trace, if somebody then stopped it. */
+    /** Whether it is owed a write that would leave no trace: a start that somebody may then stop, or any but a stop if it is write-only. */
     boolean owesAStart(Point point) {
-        return state instanceof Owed
-                && wanted != null
-                && !wanted.isStop()
-                && stood != null
-                && Command.of(stood.shown).isStop()
-                && point.isReadable()
-                && point.reading() != Reading.REPORTED;
+        return owesAnythingButAStop()
+                && point.reading() != Reading.REPORTED
+                && (!point.isReadable()
+                        || (stood != null && Command.of(stood.shown).isStop()));
+    }
+
+    boolean owesAnythingButAStop() {
+        return state instanceof Owed && wanted != null && !wanted.isStop();
+    }
+
+    /** Whether one of the gateway's own writes gives this reading, however long ago that was. */
+    boolean mayHaveLeft(Point point, Value reading) {
+        return showsWhatStood(point, reading)
+                || isTorn(point, reading)
+                || landed(point, reading).isPresent()
+                || (wanted != null && point.readbackCheck().shows(reading, wanted.value));
+    }
+
+    Optional<String> refusal() {
+        return state instanceof Owed owed && owed.past instanceof Refused refused
+                ? Optional.of(refused.why)
+                : Optional.empty();
+    }
+
+    /** After a start, for a write that was being refused before it. That counts as a fault until it is taken. */
+    Actuator refusedEarlier(String why) {
+        return state instanceof Owed owed ? in(new Owed(new Refused(why), owed.settlesUs)) : this;
     }
 
     /** As if the command had been carried out, and the reading were somebody's answer to it. */

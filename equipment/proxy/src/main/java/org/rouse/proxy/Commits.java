@@ -27,6 +27,7 @@ import org.rouse.messages.proto.GatewayItem;
 import org.rouse.platform.Loop;
 import org.rouse.proxy.Actuator.Command;
 import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.HoldTerms;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Op;
 
@@ -194,6 +195,13 @@ final class Commits {
         }
     }
 
+    /** The shard times the brief holds of the parts below the floor too. Its clock has run on if both of this machine's stood still. */
+    void endHoldsBy(Map<Long, Integer> mostLeftMs, long floor) {
+        memory.holds().all().stream()
+                .filter(hold -> HoldTerms.isBrief(hold.op().lastsMs()) && partOf(hold.id()) < floor)
+                .forEach(hold -> holdTimers.endWithin(hold.id(), mostLeftMs.getOrDefault(hold.id(), 0)));
+    }
+
     void joined() {
         onceOnDisk(List.of(), () -> {
             outputs.resume(wanted(), command -> false);
@@ -291,9 +299,16 @@ final class Commits {
     private void finish(Part part) {
         long number = part.commit.getNumber();
         open.remove(number);
-        told.put(
-                number,
-                Optional.ofNullable(times.remove(number)).flatMap(each -> each.began(part.commit, loop.nowUs())));
+        Optional<Began> began =
+                Optional.ofNullable(times.remove(number)).flatMap(each -> each.began(part.commit, loop.nowUs()));
+        if (outputs.isUnshown(number)) {
+            began = Optional.of(began.map(Began::toBuilder)
+                    .orElseGet(() -> Began.newBuilder().setInexact(true))
+                    .setDropped(true)
+                    .setUnshown(true)
+                    .build());
+        }
+        told.put(number, began);
         acknowledge.accept(applied(part.commit).setDeliveredAfterUs(loop.nowUs() - part.cameUs));
     }
 

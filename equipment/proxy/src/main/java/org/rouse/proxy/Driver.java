@@ -43,6 +43,8 @@ final class Driver {
     private static final long OVERDUE_US = 2_500_000;
     /** How long a write may wait for a shared line. The shard allows for that at the end of a lease. */
     private static final long WRITE_WAITS_US = 1_500_000;
+    /** How long the end of a hold waits for the disk to note that it starts something. After that only the shard is told. */
+    private static final long NOTE_WAITS_US = 250_000;
     /** The first failure may be an old connection's. */
     private static final int FAILURES_FOR_SILENCE = 2;
     /** Each stands for half a second of asking. Equipment that is busy for longer counts as refusing, so that somebody is told. */
@@ -120,6 +122,15 @@ final class Driver {
     /** Something else is wanted, and is not written before a reading has looked for an override. */
     void lookAgain() {
         staleUpTo = requestsBegun;
+    }
+
+    /** These are polled even if the equipment tells of their changes. */
+    void alwaysPoll(Collection<Integer> points) {
+        plan.alwaysPoll(points);
+    }
+
+    boolean canWrite(int point, Value value) {
+        return port.canWrite(point, value);
     }
 
     long requestsBegun() {
@@ -251,9 +262,13 @@ final class Driver {
             onRound.accept(new Round(Map.of(), false));
             return;
         }
-        if (step instanceof Reconciler.Write start && outputs.announceStart(start.point(), start.command())) {
+        if (step instanceof Reconciler.Write start && outputs.announceStart(start.point(), nowUs)) {
             onRound.accept(new Round(Map.of(), false));
             return;
+        }
+        if (step instanceof Reconciler.Write end && end.command().endsHold()) {
+            long untilUs = outputs.unnotedSinceUs(end.point()) + NOTE_WAITS_US;
+            step = nowUs < untilUs ? new Reconciler.Wait(untilUs) : step;
         }
         Map<Batch, Long> periodsUs = periodsUs();
         Batch routine = plan.batches().stream()
@@ -371,7 +386,7 @@ final class Driver {
         if (isLate) {
             outputs.unwatched(batch.points);
         }
-        boolean isAlone = outputs.saw(read, loop.nowUs(), request);
+        boolean isAlone = outputs.saw(read, askedUs, loop.nowUs(), request);
         if (outputs.takeNewsOfLostCommands()) {
             staleUpTo = Math.max(staleUpTo, request - 1);
             lease.askAnew();

@@ -31,7 +31,24 @@ public record Equipment(Provisioning provisioning, List<Point> points, Message s
     private static final DeviceKeys UNUSED_KEYS = new CellSecret(new byte[16]).keysOf(0);
 
     /** One point. Its {@code place} changes when what is known of it would be about another, and is never zero. */
-    public record Point(DevicePoint rating, long place, Reading reading, Signal signal, ReadbackCheck readbackCheck) {
+    public record Point(
+            DevicePoint rating,
+            long place,
+            Reading reading,
+            Signal signal,
+            ReadbackCheck readbackCheck,
+            Recovery recovery) {
+        public Point(DevicePoint rating, long place, Reading reading, Signal signal, ReadbackCheck readbackCheck) {
+            this(rating, place, reading, signal, readbackCheck, new Recovery(false, null));
+        }
+
+        /** Whether a restart of the equipment leaves this reading. */
+        boolean isAsRestarted(Value shown) {
+            return recovery.restartValue == null
+                    ? Actuator.Command.of(shown).isStop()
+                    : readbackCheck.shows(shown, recovery.restartValue);
+        }
+
         boolean isActuator() {
             return rating.role() == DevicePoint.Role.ACTUATOR;
         }
@@ -44,6 +61,14 @@ public record Equipment(Provisioning provisioning, List<Point> points, Message s
             return reading != Reading.NONE;
         }
     }
+
+    /**
+     * What the site declares of an actuator, for the times when its register cannot tell what has happened.
+     *
+     * @param writesInDoubt whether a start that may have been sent already is sent again
+     * @param restartValue null for zero or false
+     */
+    public record Recovery(boolean writesInDoubt, @Nullable Value restartValue) {}
 
     /** What a reading of a point shows. */
     public enum Reading {

@@ -75,6 +75,13 @@ public final class EquipmentHost implements Session.Wired {
                 saySilent(session, member.getSpec().getAddress());
             }
         }
+        Map<Integer, List<String>> limited = roster.getLimitedList().stream()
+                .collect(Collectors.groupingBy(
+                        Roster.Limited::getDevice, Collectors.mapping(Roster.Limited::getPoint, Collectors.toList())));
+        listed.stream().filter(address -> isHostedFor(session, address)).forEach(address -> requireNonNull(
+                        hosted.get(address))
+                .device
+                .alwaysPoll(limited.getOrDefault(address, List.of())));
         unhosted.compute(session, (same, before) -> refused.isEmpty() ? null : refused);
         return wired.isEmpty()
                 ? roster

@@ -45,6 +45,7 @@ public final class OutputRecords {
                 && point.readbackCheck().vacancy().isEmpty()) {
             record.setAccepted(Protos.data(wanted.value()));
         }
+        output.refusal().ifPresent(record::setRefusal);
         Stood stood = output.lastLeft();
         if (stood != null) {
             record.setValue(Protos.data(stood.command().value()))
@@ -69,14 +70,19 @@ public final class OutputRecords {
                 .setAdopting(adopting);
         equipment.where(point -> point.signal() != Equipment.Signal.NONE).forEach(point -> Optional.ofNullable(
                         signals.get(point))
-                .ifPresent(reading -> file.putSignals(
-                        equipment.nameOf(point),
-                        WrittenOutputs.Signal.newBuilder()
-                                .setPlace(equipment.point(point).place())
-                                .setValue(Protos.data(reading.value()))
-                                .setReadWallUs(reading.wallUs())
-                                .build())));
+                .ifPresent(
+                        reading -> file.putSignals(equipment.nameOf(point), stored(equipment.point(point), reading))));
         return file.build();
+    }
+
+    private static WrittenOutputs.Signal stored(Point point, Signals.Dated reading) {
+        WrittenOutputs.Signal.Builder signal =
+                WrittenOutputs.Signal.newBuilder().setPlace(point.place()).setValue(Protos.data(reading.value()));
+        UptimeReading uptime = reading.uptime();
+        if (uptime != null) {
+            signal.setReadWallUs(uptime.wallUs()).setMostCountsASecond(uptime.mostPerSecond());
+        }
+        return signal.build();
     }
 
     /** The file's outputs, with the writes that format 2 listed as owed among the values that they may show. */
@@ -116,6 +122,15 @@ public final class OutputRecords {
         return record.getInsteadCount() > 0
                 ? new Actuator(command, stood, inDoubt, new Actuator.Taken(Long.MIN_VALUE, true, false))
                 : new Actuator(null, stood, inDoubt, new Actuator.Standing());
+    }
+
+    /** Whether the file has the output stopped, and the log a later start. So it is when a hold has ended while the disk hung. */
+    static boolean lacksAStart(WrittenOutputs.Output filed, WrittenOutputs.@Nullable Output logged) {
+        return logged != null
+                && logged.getPlace() == filed.getPlace()
+                && filed.hasValue()
+                && Command.of(Protos.value(filed.getValue())).isStop()
+                && !Command.of(Protos.value(logged.getValue())).isStop();
     }
 
     static SlotOwners owners(WrittenOutputs.Output record) {

@@ -48,7 +48,7 @@ final class Outputs {
     private final Map<Integer, SlotOwners> owners = new HashMap<>();
 
     private final LostOutputs lost = new LostOutputs();
-    private final DoubtfulStops doubts;
+    private final DoubtfulWrites doubts;
     private final OpenLines lines = new OpenLines();
     /** The points of parts from before a start. */
     private final Set<Integer> inherited = new HashSet<>();
@@ -59,7 +59,10 @@ final class Outputs {
     /** Whether that override has been seen, and is not just presumed. */
     private boolean knowsOfAWriter;
 
-    private final boolean foundNoRecords;
+    private final boolean foundNoFile;
+
+    /** By point, why its write was being refused before a start. */
+    private final Map<Integer, String> refusals = new HashMap<>();
 
     /** The file's records by name, and the points whose records are out of date. */
     private final Map<String, WrittenOutputs.Output> records = new TreeMap<>();
@@ -77,15 +80,16 @@ final class Outputs {
         this.equipment = equipment;
         WrittenOutputs stored = store.readOutputs();
         signals = new Signals(equipment, stored, clocks);
-        doubts = new DoubtfulStops(clocks::wallUs);
+        doubts = new DoubtfulWrites(equipment, this::store);
         reports = new OutputReports(equipment);
         file = new OutputFile(store, this::contents, onSaved);
         adopting = stored.getAdopting();
-        foundNoRecords = stored.getByPointCount() == 0;
+        foundNoFile = stored.equals(WrittenOutputs.getDefaultInstance());
         Map<String, WrittenOutputs.Output> found = new HashMap<>();
         logged.stream()
                 .filter(KnownOutput::hasValue)
                 .forEach(output -> found.put(output.getPoint(), OutputRecords.recalled(output)));
+        Map<String, WrittenOutputs.Output> inTheLog = Map.copyOf(found);
         found.putAll(OutputRecords.migrated(stored));
         for (int point : equipment.where(Equipment.Point::isActuator)) {
             WrittenOutputs.Output record = found.get(equipment.nameOf(point));
@@ -96,6 +100,12 @@ final class Outputs {
             if (record != null && applies) {
                 owners.put(point, OutputRecords.owners(record));
                 doubts.restore(point, record);
+                if (OutputRecords.lacksAStart(record, inTheLog.get(equipment.nameOf(point)))) {
+                    doubts.noteUnverified(point);
+                }
+                if (!record.getRefusal().isEmpty()) {
+                    refusals.put(point, record.getRefusal());
+                }
             }
             adopting |= record != null && !applies && record.getOverridden();
             put(
@@ -224,6 +234,11 @@ final class Outputs {
             } else {
                 put(point, before.resume(command));
             }
+            Optional.ofNullable(refusals.remove(point))
+                    .ifPresent(why -> put(point, at(point).refusedEarlier(why)));
+            doubts.resumed(point, at(point), wantedPart(point) > 0);
+            // A write-only point that is left alone shows that now.
+            put(point, at(point));
             boolean differs = at(point).state() instanceof Owed
                     || (stood != null && !stood.command().value().equals(command.value()));
             if (differs || isUnacknowledged.test(command)) {
@@ -237,11 +252,9 @@ final class Outputs {
                 inherited.add(point);
             }
         });
-        all.forEach((point, output) -> {
-            if (!output.owesAStart(equipment.point(point)) && doubts.takeUnverified(point)) {
-                store(point);
-            }
-        });
+        all.keySet().stream()
+                .filter(point -> !wanted.containsKey(point))
+                .forEach(point -> doubts.resumed(point, at(point), false));
         adopting = false;
         file.touch();
         putInLine(open);
@@ -353,13 +366,20 @@ final class Outputs {
                 .toList());
     }
 
-    /** True if the write that is due has to wait until the disk knows of it. */
-    boolean announceStart(int point, Command command) {
-        if (command.endsHold() || !at(point).owesAStart(equipment.point(point)) || !doubts.announce(point)) {
-            return false;
-        }
-        store(point);
-        return true;
+    /** True if the write that is due is to be noted on disk first. */
+    boolean announceStart(int point, long nowUs) {
+        return doubts.announce(point, at(point), nowUs);
+    }
+
+    /** Since when the disk has kept that note waiting. It is long ago if the disk has it, or there is none. */
+    long unnotedSinceUs(int point) {
+        return file.isSaved() ? Long.MIN_VALUE : doubts.announcedUs(point);
+    }
+
+    /** Whether the equipment accepted a command of this part and did not move, so that it may have ignored it. */
+    boolean isUnshown(long part) {
+        return doubts.unshown().stream()
+                .anyMatch(point -> at(point).hasTaken(wantedTuple(point)) && wantedPart(point) == part);
     }
 
     /** No write of the value has reached the register. */
@@ -373,7 +393,7 @@ final class Outputs {
         for (int point : doubts.leftStopped()) {
             Command wanted = at(point).wanted();
             if (wanted != null && standsAsWanted(point) && isBase.test(point, wanted)) {
-                dispelDoubt(point);
+                doubts.dispel(point);
             }
         }
     }
@@ -401,7 +421,7 @@ final class Outputs {
     }
 
     /** Takes in the readings of one request, and says whether they show no other writer. */
-    boolean saw(Port.Readings read, long nowUs, long request) {
+    boolean saw(Port.Readings read, long askedUs, long nowUs, long request) {
         Map<Integer, Value> readings = new TreeMap<>(read.byPoint());
         new TreeMap<>(read.reports()).forEach((point, report) -> {
             sawSlots(point, report);
@@ -409,7 +429,7 @@ final class Outputs {
                     .ownReading(reading, at(point), equipment.point(point).readbackCheck()));
         });
         for (int point : signals.points()) {
-            Optional.ofNullable(readings.get(point)).ifPresent(value -> sawSignal(point, value, request));
+            Optional.ofNullable(readings.get(point)).ifPresent(value -> sawSignal(point, value, request, askedUs));
         }
         boolean isExplained = true;
         for (Map.Entry<Integer, Value> reading : readings.entrySet()) {
@@ -422,11 +442,7 @@ final class Outputs {
                             && at(reading.getKey()).state() instanceof Owed;
                 }
                 isExplained &= at(reading.getKey()).explains(point, seen);
-                if (!Command.of(seen.value()).isStop() && !seen.value().equals(Equipment.NOT_A_NUMBER)) {
-                    dispelDoubt(reading.getKey());
-                }
-                change(reading.getKey(), output -> output.saw(point, seen));
-                leaveStoppedIfInDoubt(reading.getKey(), seen);
+                sawOutput(reading.getKey(), seen);
             }
         }
         takeBackWhatIsVacant();
@@ -452,6 +468,7 @@ final class Outputs {
 
     /** An operator's word that whatever the equipment shows may be written over. */
     void handBack() {
+        doubts.forgetRestarts();
         takeBack(output -> true);
         // An output that shows its command is written all the same, which empties the slots under it.
         List.copyOf(all.keySet()).stream()
@@ -494,10 +511,10 @@ final class Outputs {
         file.touch();
     }
 
-    /** This gateway has had the equipment before. If it has no records, any start that it owes may have been made. */
-    void doubtStartsIfUnrecorded() {
-        if (foundNoRecords) {
-            all.keySet().stream().filter(point -> at(point).stood() != null).forEach(doubts::noteUnverified);
+    /** The equipment has been written before. If the records here may lack some of that, any start that is owed may have been made. */
+    void doubtStarts(boolean recordsAreOld) {
+        if (recordsAreOld || foundNoFile) {
+            all.keySet().forEach(doubts::suspect);
         }
     }
 
@@ -534,6 +551,9 @@ final class Outputs {
         return reports.otherWriter()
                 .or(() -> overrides().findFirst().map(point -> {
                     Command wanted = at(point).wanted();
+                    if (!equipment.point(point).isReadable()) {
+                        return equipment.nameOf(point) + " may have been written its command already";
+                    }
                     return equipment.nameOf(point) + " is "
                             + ((Changed) at(point).state()).reading()
                             + (wanted == null ? "" : ", and is commanded to " + wanted.value());
@@ -546,11 +566,10 @@ final class Outputs {
     Optional<String> refusal() {
         for (Map.Entry<Integer, Actuator> each : unsettled.entrySet()) {
             Command wanted = each.getValue().wanted();
-            if (wanted != null
-                    && each.getValue().state() instanceof Owed owed
-                    && owed.past() instanceof Actuator.Refused refused) {
-                return Optional.of("it refuses " + wanted.value() + " for " + equipment.nameOf(each.getKey()) + ": "
-                        + refused.why());
+            Optional<String> why = each.getValue().refusal();
+            if (wanted != null && why.isPresent()) {
+                return Optional.of(
+                        "it refuses " + wanted.value() + " for " + equipment.nameOf(each.getKey()) + ": " + why.get());
             }
         }
         return Optional.empty();
@@ -578,26 +597,36 @@ final class Outputs {
         return signals.isLocal() && !hasOtherWriter(point) ? Equipment.NOT_A_NUMBER : reports.standing(point);
     }
 
-    private void leaveStoppedIfInDoubt(int point, Actuator.Seen seen) {
-        Command wanted = at(point).wanted();
-        if (wanted == null || !Command.of(seen.value()).isStop()) {
-            return;
+    private void sawOutput(int point, Actuator.Seen seen) {
+        Actuator before = at(point);
+        Command wanted = before.wanted();
+        boolean isStop = Command.of(seen.value()).isStop();
+        if (!isStop && !seen.value().equals(Equipment.NOT_A_NUMBER)) {
+            doubts.dispel(point);
         }
-        if (doubts.isLongUnverified(point) && at(point).owesAStart(equipment.point(point))) {
-            put(point, Actuator.presumedStopped(wanted, seen.value(), seen.request()));
+        boolean isStrange = doubts.takeStrangeReading(point, seen.value());
+        Actuator after = (isStrange && wanted != null)
+                ? Actuator.presumedStopped(wanted, seen.value(), seen.request())
+                : before.saw(equipment.point(point), seen);
+        if (wanted != null && unsettled.containsKey(point) && after.state() instanceof Actuator.Standing) {
+            doubts.noteSettled(point, before, wanted, seen.value());
         }
-        if (doubts.takeUnverified(point)) {
-            store(point);
-        }
-        if (at(point).isPresumed() && isOverridden(point) && !doubts.isLeftStopped(point)) {
-            doubts.leaveStopped(point);
-            store(point);
+        change(point, same -> after);
+        if (isStop) {
+            leaveStoppedIfInDoubt(point, seen);
         }
     }
 
-    private void dispelDoubt(int point) {
-        if (doubts.dispel(point)) {
-            store(point);
+    private void leaveStoppedIfInDoubt(int point, Actuator.Seen seen) {
+        Command wanted = at(point).wanted();
+        if (wanted == null) {
+            return;
+        }
+        if (doubts.takeUnverified(point) && at(point).owesAStart(equipment.point(point))) {
+            put(point, Actuator.presumedStopped(wanted, seen.value(), seen.request()));
+        }
+        if (at(point).isPresumed() && isOverridden(point)) {
+            doubts.leaveStopped(point);
         }
     }
 
@@ -659,16 +688,20 @@ final class Outputs {
                 : equipment.point(point).readbackCheck().rank(command.value());
     }
 
-    private void sawSignal(int point, Value value, long request) {
+    private void sawSignal(int point, Value value, long request, long askedUs) {
         Map<Integer, Signals.Dated> stored = signals.stored();
         long overridden = overrides().count();
-        Signals.News news = signals.saw(point, value, request);
+        Signals.News news = signals.saw(point, value, request, askedUs);
         if (news instanceof Signals.Restarted restarted) {
             // An override from before the restart stays: a fan that was stopped for its belt does not start with the
             // power.
-            takeBack(output -> !(output.state() instanceof Changed changed)
-                    || changed.cause() == Cause.NOT_KEPT
-                    || changed.request() > restarted.sinceRequest());
+            List<Integer> reset = all.keySet().stream()
+                    .filter(each -> !(at(each).state() instanceof Changed changed)
+                            || changed.cause() == Cause.NOT_KEPT
+                            || changed.request() > restarted.sinceRequest())
+                    .toList();
+            reset.forEach(each -> doubts.noteRestart(each, at(each)));
+            takeBack(reset);
         } else if (news != null) {
             handBack();
         }
@@ -704,7 +737,7 @@ final class Outputs {
 
     private void takeBack(List<Integer> points) {
         hasLostCommands |= !points.isEmpty();
-        points.forEach(this::dispelDoubt);
+        points.forEach(doubts::dispel);
         points.forEach(point -> lost.noteRestart(point, wantedTuple(point)));
         points.forEach(point -> put(point, at(point).takeBack(equipment.point(point))));
         points.stream().filter(unsettled::containsKey).forEach(lost::add);

@@ -22,6 +22,11 @@ public interface Port {
     /** A write that cannot leave the gateway before {@code untilUs} is not sent. */
     void write(int point, Value value, Urgency urgency, long untilUs, Consumer<Reply> then);
 
+    /** False if a write of this value is known to be refused. */
+    default boolean canWrite(int point, Value value) {
+        return true;
+    }
+
     /** Later writes of the point leave the slots of these ranks as they are, since another writer has filled them. */
     default void spare(int point, Set<Integer> ranks) {}
 

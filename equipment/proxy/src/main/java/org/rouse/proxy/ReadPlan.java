@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,6 +32,7 @@ final class ReadPlan {
     private final Map<Integer, Batch> byPoint = new HashMap<>();
     private final List<Integer> signals;
     private List<Integer> guards = List.of();
+    private Set<Integer> alwaysPolled = Set.of();
 
     /** The time that requests have taken. */
     private long askingUs;
@@ -83,6 +85,10 @@ final class ReadPlan {
     /** The points that are read before any vote or write, since they show whether somebody else has the equipment. */
     List<Integer> guards() {
         return guards;
+    }
+
+    void alwaysPoll(Collection<Integer> points) {
+        alwaysPolled = Set.copyOf(points);
     }
 
     Batch of(int point) {
@@ -170,7 +176,8 @@ final class ReadPlan {
         if (batch.isFollowed) {
             batch.readAtUnwatchedUs = unwatchedUs(nowUs);
         }
-        batch.isFollowed = batch.refusal == null && batch.points.stream().allMatch(port::isFollowed);
+        batch.isFollowed = batch.refusal == null
+                && batch.points.stream().allMatch(point -> port.isFollowed(point) && !alwaysPolled.contains(point));
     }
 
     boolean isNeededToWrite(int point) {

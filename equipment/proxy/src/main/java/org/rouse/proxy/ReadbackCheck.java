@@ -60,15 +60,13 @@ public interface ReadbackCheck {
         return true;
     }
 
-    /** Whether a counter that falls from this reading may only have run over. */
-    default boolean isAboutToWrap(Value reading) {
-        return false;
+    /** The reading as a counter has it. Empty if the point cannot run over. */
+    default Optional<Count> count(Value reading) {
+        return Optional.empty();
     }
 
-    /** Whether an uptime that counts on from {@code before} for so long runs over and comes to the reading. */
-    default boolean wrapsTo(Value before, Value reading, double seconds) {
-        return false;
-    }
+    /** A counter has come so far, and goes back to zero at its {@code range}. */
+    record Count(double counted, double range) {}
 
     static Value within(Value value, @Nullable BigDecimal min, @Nullable BigDecimal max) {
         if (!(value instanceof Value.Decimal decimal)) {

@@ -13,21 +13,15 @@ import org.rouse.tuples.Value;
 
 /** The sensors by which equipment tells that it has restarted, or is under local control. Their values are on disk, since one power cut may restart the gateway too. */
 final class Signals {
-    private static final BigDecimal TWO = BigDecimal.valueOf(2);
-
     private final Equipment equipment;
     private final Loop clocks;
     private final List<Integer> points;
     private final Map<Integer, Dated> last = new HashMap<>();
-    /** An uptime is stored only when it has fallen or doubled, or each reading would cost a sync. */
     private final Map<Integer, Dated> stored = new HashMap<>();
-
     private final Map<Integer, Long> readIn = new HashMap<>();
-    /** When this process took the last readings, on the steady clock. */
-    private final Map<Integer, Long> readUs = new HashMap<>();
 
-    /** A reading with its time since 1970, which is zero unless it is an uptime's. */
-    record Dated(Value value, long wallUs) {}
+    /** A reading. That of an uptime has its count and its times too. */
+    record Dated(Value value, @Nullable UptimeReading uptime) {}
 
     /** What a reading of a signal tells. */
     sealed interface News {}
@@ -44,7 +38,12 @@ final class Signals {
         for (int point : points) {
             WrittenOutputs.Signal signal = file.getSignalsMap().get(equipment.nameOf(point));
             if (signal != null && signal.getPlace() == equipment.point(point).place()) {
-                stored.put(point, new Dated(Protos.value(signal.getValue()), signal.getReadWallUs()));
+                Value value = Protos.value(signal.getValue());
+                UptimeReading uptime = kindOf(point) != Signal.UPTIME
+                        ? null
+                        : new UptimeReading(
+                                count(point, value), 0, signal.getReadWallUs(), signal.getMostCountsASecond(), null);
+                stored.put(point, new Dated(value, uptime));
             }
         }
         last.putAll(stored);
@@ -75,30 +74,28 @@ final class Signals {
     }
 
     @Nullable
-    News saw(int point, Value value, long request) {
+    News saw(int point, Value value, long request, long askedUs) {
         long lastRequest = readIn.getOrDefault(point, 0L);
         readIn.put(point, request);
         if (value.equals(Equipment.NOT_A_NUMBER)) {
             return null;
         }
         boolean wasLocal = isLocal();
-        Dated now = new Dated(value, kindOf(point) == Signal.UPTIME ? clocks.wallUs() : 0);
-        Dated before = last.put(point, now);
-        boolean restarted = before != null
-                && switch (kindOf(point)) {
-                    case UPTIME ->
-                        number(value).compareTo(number(before.value)) < 0 && !mayHaveRunOver(point, before, now);
-                    case RESTARTS -> !value.equals(before.value);
-                    default -> false;
-                };
-        readUs.put(point, clocks.nowUs());
+        Dated before = last.get(point);
+        UptimeReading earlier = before == null ? null : before.uptime;
+        UptimeReading uptime = kindOf(point) != Signal.UPTIME
+                ? null
+                : UptimeReading.after(earlier, count(point, value), askedUs, clocks.nowUs(), clocks.wallUs());
+        boolean hasFallen = earlier != null
+                && uptime != null
+                && uptime.count().counted() < earlier.count().counted();
+        boolean restarted = (earlier != null && uptime != null)
+                ? hasFallen && !earlier.mayRunOverTo(uptime.count(), clocks.nowUs(), clocks.wallUs())
+                : before != null && kindOf(point) == Signal.RESTARTS && !value.equals(before.value);
+        Dated now = new Dated(value, uptime);
+        last.put(point, now);
         Dated onDisk = stored.get(point);
-        if (kindOf(point) != Signal.UPTIME
-                || restarted
-                || onDisk == null
-                || onDisk.wallUs == 0
-                || number(value).compareTo(number(onDisk.value)) < 0
-                || number(value).compareTo(number(onDisk.value).multiply(TWO)) > 0) {
+        if (uptime == null || hasFallen || onDisk == null || onDisk.uptime == null || uptime.outdates(onDisk.uptime)) {
             stored.put(point, now);
         }
         return restarted ? new Restarted(lastRequest) : wasLocal && !isLocal() ? new BackFromLocal() : null;
@@ -114,13 +111,12 @@ final class Signals {
         return Map.copyOf(stored);
     }
 
-    private boolean mayHaveRunOver(int point, Dated before, Dated now) {
-        ReadbackCheck counter = equipment.point(point).readbackCheck();
-        Long beforeUs = readUs.get(point);
-        // The date may have been stepped, and the steady clock stands still while a machine is suspended.
-        return counter.isAboutToWrap(before.value)
-                || (beforeUs != null && counter.wrapsTo(before.value, now.value, (clocks.nowUs() - beforeUs) / 1e6))
-                || (before.wallUs != 0 && counter.wrapsTo(before.value, now.value, (now.wallUs - before.wallUs) / 1e6));
+    private ReadbackCheck.Count count(int point, Value value) {
+        return equipment
+                .point(point)
+                .readbackCheck()
+                .count(value)
+                .orElseGet(() -> new ReadbackCheck.Count(number(value).doubleValue(), Double.POSITIVE_INFINITY));
     }
 
     private @Nullable Value lastValue(int point) {

@@ -133,8 +133,8 @@ final class WiredDevice {
     }
 
     void boot(Member member) {
-        if (!member.getMoved()) {
-            outputs.doubtStartsIfUnrecorded();
+        if (member.getOutputsIn() > 0 || member.getOutputsCount() > 0) {
+            outputs.doubtStarts(member.getMoved() || (!memory.isBlank() && isAnOldCopy(member)));
         }
         if (memory.installed() == null) {
             journal.note(new Change.Installed(board.provisioning().flashDigest()));
@@ -163,6 +163,7 @@ final class WiredDevice {
             } else if (!memory.isBlank() && memory.incarnation() == member.getIncarnation()) {
                 voter.raiseFloor(member.getFloor());
                 logged(member.getLoggedSample());
+                commits.endHoldsBy(member.getBriefHoldsLeftMsMap(), member.getFloor());
             }
             if (memory.isBlank()
                     && member.getIncarnation() > 1
@@ -173,6 +174,11 @@ final class WiredDevice {
             }
             talk.startOver();
         });
+    }
+
+    void alwaysPoll(List<String> points) {
+        driver.alwaysPoll(
+                equipment.where(point -> points.contains(point.rating().name())));
     }
 
     void take(ShardItem item) {
@@ -457,7 +463,9 @@ final class WiredDevice {
 
     private boolean cannotBeCarriedOut(Op op) {
         Value value = commandOf(op);
-        if (value != null && !equipment.point(op.point()).readbackCheck().isMeaningful(value)) {
+        if (value != null
+                && !(equipment.point(op.point()).readbackCheck().isMeaningful(value)
+                        && driver.canWrite(op.point(), value))) {
             return true;
         }
         return op.writes() && outputs.reports().isPinnedAgainst(op.point(), equipment.rankOf(op), value);

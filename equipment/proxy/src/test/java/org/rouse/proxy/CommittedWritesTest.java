@@ -32,6 +32,7 @@ class CommittedWritesTest {
     @ParameterizedTest
     @MethodSource("moments")
     void aGatewayThatDiesBetweenTwoCommitsStillMakesTheLast(int afterMs) {
+        rig.declare(new Equipment.Recovery(true, null));
         rig.perform(put(SPEED, 80));
         long stop = rig.prepare(put(SPEED, 0));
         long start = rig.prepare(put(SPEED, 80));
@@ -49,6 +50,7 @@ class CommittedWritesTest {
     @ParameterizedTest
     @MethodSource("moments")
     void writesAreRedoneInTheOrderOfTheirLines(int afterMs) {
+        rig.declare(new Equipment.Recovery(true, null));
         rig.commit(rig.prepare(put(SPEED, 80), put(RUN, 1)));
         rig.pass(afterMs);
         rig.restart();

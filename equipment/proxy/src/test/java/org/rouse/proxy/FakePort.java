@@ -2,6 +2,7 @@ package org.rouse.proxy;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -34,13 +35,8 @@ final class FakePort implements Port {
         }
 
         @Override
-        public boolean isAboutToWrap(Value reading) {
-            return number(reading) >= 65_280;
-        }
-
-        @Override
-        public boolean wrapsTo(Value before, Value reading, double seconds) {
-            return UptimeWrap.explains(number(before), number(reading), 65_536, seconds);
+        public Optional<Count> count(Value reading) {
+            return Optional.of(new Count(number(reading), 65_536));
         }
     }
 

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.Vote;
@@ -258,16 +257,11 @@ class OverrideTest {
         assertThat(rig.member.getOverridden()).isEqualTo(shows == 0);
     }
 
+    /** unsaved-write-restarts-a-stopped-fan */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aStopIsNotUndoneByAGatewayWhoseDiskLacksTheAcceptedWrite(boolean losesItsFiles) {
-        assertStoppedAfterAnOutage(losesItsFiles, losesItsFiles ? 0 : 25_000);
-    }
-
-    @Test
-    @KnownBug(name = "unsaved-write-restarts-a-stopped-fan", failsWith = "the writes to a stopped fan")
-    void aStopIsNotUndoneByAGatewayThatLacksTheAcceptedWriteAndIsBackAtOnce() {
-        assertStoppedAfterAnOutage(false, 0);
+    @CsvSource({"false, 0", "false, 25000", "true, 0"})
+    void aStopIsNotUndoneByAGatewayWhoseDiskLacksTheAcceptedWrite(boolean losesItsFiles, int outageMs) {
+        assertStoppedAfterAnOutage(losesItsFiles, outageMs);
     }
 
     private void assertStoppedAfterAnOutage(boolean losesItsFiles, int lastsMs) {

@@ -7,12 +7,13 @@ import static org.rouse.proxy.WiredRig.hold;
 import static org.rouse.proxy.WiredRig.put;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Vote;
@@ -204,8 +205,8 @@ class TakingBackTest {
         assertThat(rig.writes).as("the writes to a stopped fan").isEmpty();
     }
 
+    /** unread-wrap-restarts-a-stopped-fan */
     @Test
-    @KnownBug(name = "unread-wrap-restarts-a-stopped-fan", failsWith = "the writes to a stopped fan")
     void anUptimeInHalfSecondsThatRunsOverWhileTheGatewayIsDownIsNoRestart() {
         runWith(Signal.UPTIME, Value.of(65_000));
         rig.kill();
@@ -249,8 +250,8 @@ class TakingBackTest {
         assertThat(rig.writes).isEmpty();
     }
 
+    /** panel-change-after-a-restart-is-overwritten */
     @Test
-    @KnownBug(name = "panel-change-after-a-restart-is-overwritten", failsWith = "the speed that was set at the panel")
     void aSpeedThatIsSetAtThePanelAfterARestartThatIsStillUnreadIsLeftAlone() {
         runWith(Signal.RESTARTS, Value.of(500));
         rig.kill();
@@ -262,20 +263,98 @@ class TakingBackTest {
         assertThat(rig.registers[SPEED])
                 .as("the speed that was set at the panel")
                 .isEqualTo(20);
+        assertThat(rig.writes).isEmpty();
+        assertThat(rig.member.getOverridden()).isTrue();
+    }
+
+    static IntStream moments() {
+        return IntStream.range(0, 30).map(step -> 4 * step);
     }
 
     @ParameterizedTest
-    @CsvSource({"64, 0", "2, 80", "400, 80"})
-    void anUptimeThatFallsInASilenceIsARestartUnlessTheTimeExplainsIt(int uptimeThen, int speed) {
-        runWith(Signal.UPTIME, Value.of(65_000));
-        rig.answers = false;
-        rig.pass(600_000);
-        rig.registers[SPEED] = 0;
-        rig.probe = Value.of(uptimeThen);
-        rig.answers = true;
+    @MethodSource("moments")
+    void soItIsThoughTheGatewayDiesAgainWhileItReadsTheDrive(int afterMs) {
+        rig.isScattered = true;
+        runWith(Signal.RESTARTS, Value.of(500));
+        rig.kill();
+        restartTheDrive();
+        rig.registers[SPEED] = 20;
+        rig.restart();
+        rig.pass(afterMs);
+        rig.restart();
+        rig.pass(5_000);
+        assertThat(rig.writes).isEmpty();
+
+        rig.handBack();
+        rig.pass(2_000);
+        assertThat(rig.registers).containsExactly(1, 80);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 80", "80, 80", "0, 0", "30, 30"})
+    void afterARestartOnlyTheDeclaredValueIsWrittenOver(int found, int speed) {
+        rig.recovery = new Equipment.Recovery(false, Value.of(20));
+        runWith(Signal.RESTARTS, Value.of(500));
+        rig.probe = Value.of(501);
+        rig.registers[SPEED] = found;
         rig.pass(5_000);
 
         assertThat(rig.registers[SPEED]).isEqualTo(speed);
+        assertThat(rig.member.getOverridden()).isEqualTo(speed != 80);
+    }
+
+    @Test
+    void aDriveThatRestartsAtAnUndeclaredSpeedTakesASafetyStop() {
+        runWith(Signal.RESTARTS, Value.of(500));
+        rig.probe = Value.of(501);
+        rig.registers[SPEED] = 20;
+        rig.pass(5_000);
+        long stop = rig.prepareForSafety(put(SPEED, 0));
+        rig.commit(stop);
+        rig.pass(2_000);
+
+        assertThat(rig.writes).containsExactly("speed 0");
+        assertThat(rig.isApplied(stop)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        // The count, its steps a second, the seconds unread, whether the gateway is down, the step of its date, and the
+        // next count.
+        "65000, 1, 600, false, 0, 64, false",
+        "65000, 1, 60, false, 0, 2, true",
+        "40000, 1, 3600, false, -86400, 2, true",
+        "500, 1, 3600, true, 0, 2, true",
+        "40000, 1, 10, true, 0, 2, false",
+        "65000, 1, 600, true, -599, 64, false",
+        "20000, 100, 500, false, 0, 5464, false",
+        "20000, 100, 500, true, 0, 5464, false",
+        "20000, 100, 500, true, -3600, 5464, false",
+        "20000, 100, 20, true, 0, 100, true"
+    })
+    void aFallIsARestartOnlyIfTheUptimeCannotHaveRunOver(
+            int count, int perSecond, int unreadS, boolean isDown, long dateStepS, int next, boolean isARestart) {
+        runWith(Signal.UPTIME, Value.of(count));
+        for (int second = 1; second <= 10; second++) {
+            rig.probe = Value.of(count + second * perSecond);
+            rig.pass(1_000);
+        }
+        rig.answers = false;
+        if (isDown) {
+            rig.kill();
+        }
+        rig.pass(unreadS * 1_000L);
+        rig.dateAheadUs = dateStepS * 1_000_000;
+        rig.registers[SPEED] = 0;
+        rig.probe = Value.of(next);
+        rig.answers = true;
+        if (isDown) {
+            rig.restart();
+        }
+        rig.pass(5_000);
+
+        assertThat(rig.registers[SPEED]).isEqualTo(isARestart ? 80 : 0);
+        assertThat(rig.member.getOverridden()).isEqualTo(!isARestart);
     }
 
     private void stopWhileTheGatewayIsDown(int uptimeThen) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Began;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.Verb;
+import org.rouse.tuples.DeviceTupleIds;
 
 /** No hold's value is written after its time, and its end waits for no disk. */
 class TimedHoldsTest {
@@ -183,5 +184,20 @@ class TimedHoldsTest {
         rig.diskHangs = false;
         rig.pass(2_000);
         assertThat(rig.isApplied(part)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4_000})
+    void aHoldEndsWhenItsShardSaysThoughTheGatewaysClocksHaveStoodStill(int leftMs) {
+        long part = rig.perform(hold(SPEED, 80, 30_000));
+        if (leftMs > 0) {
+            rig.member.putBriefHoldsLeftMs(DeviceTupleIds.put(part, 0), leftMs);
+        }
+        rig.reconnect();
+        rig.pass(leftMs);
+        assertThat(rig.registers[SPEED]).isEqualTo(80);
+
+        rig.pass(200);
+        assertThat(rig.registers[SPEED]).isZero();
     }
 }

@@ -93,6 +93,9 @@ final class WiredRig {
     int requests;
     Runnable afterWrite = () -> {};
 
+    /** Of both actuators. */
+    Equipment.Recovery recovery = new Equipment.Recovery(false, null);
+
     int max = 100;
     /** As in the files that 0.3.0 wrote. */
     final long[] places = {728854833154L, 745552237058L};
@@ -232,6 +235,13 @@ final class WiredRig {
         tell(ShardItem.newBuilder().setHandBack(true));
     }
 
+    /** Starts again as after an edit of the site. */
+    void declare(Equipment.Recovery declared) {
+        recovery = declared;
+        restart();
+        pass(1_000);
+    }
+
     /** Joins again with a sensor, as after an edit. */
     void fit(Equipment.Signal shows, Value reading) {
         hasProbe = true;
@@ -346,7 +356,8 @@ final class WiredRig {
     }
 
     private Equipment.Point point(PointSpec spec, long place, Equipment.Reading reading, Equipment.Signal shows) {
-        return new Equipment.Point(Equipment.rating(spec, null), place, reading, shows, new FakePort.WholeNumbers(max));
+        return new Equipment.Point(
+                Equipment.rating(spec, null), place, reading, shows, new FakePort.WholeNumbers(max), recovery);
     }
 
     Value reading(int point) {

@@ -25,6 +25,8 @@ public final class ModbusMappings {
                 .clearFeedback()
                 .clearWriteOnly()
                 .clearSignal()
+                .clearWritesInDoubt()
+                .clearRestartValue()
                 .build();
     }
 }

@@ -63,8 +63,8 @@ public final class WiredSpecs {
     public static BacnetSpec mapping(BacnetSpec spec) {
         BacnetSpec.Builder mapping = BacnetSpec.newBuilder().setDevice(spec.getDevice());
         spec.getObjectsList()
-                .forEach(object ->
-                        mapping.addObjects(object.toBuilder().clearDeadband().clearTolerance()));
+                .forEach(object -> mapping.addObjects(
+                        object.toBuilder().clearDeadband().clearTolerance().clearWritesInDoubt()));
         return mapping.build();
     }
 

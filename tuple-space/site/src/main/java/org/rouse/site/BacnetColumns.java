@@ -116,7 +116,7 @@ final class BacnetColumns implements WiredColumns {
         BacnetLink link = requireNonNull(links.get(device));
         pointsOf(device).put(point.name(), point);
         refuseLookalikes(POINTS, row, ObjectRow.COLUMNS);
-        ObjectRow cells = new ObjectRow(row, point, warnings);
+        ObjectRow cells = new ObjectRow(row, point, mistakes, warnings);
         BacnetLink.Mapped object = cells.read();
         if (point.role() == Point.Role.ACTUATOR) {
             Long earlier = linesByWritten.putIfAbsent(

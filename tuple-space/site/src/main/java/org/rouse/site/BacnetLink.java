@@ -31,5 +31,6 @@ public record BacnetLink(
             BacnetType type,
             int instance,
             boolean commandable,
-            @Nullable BigDecimal tolerance) {}
+            @Nullable BigDecimal tolerance,
+            InDoubt inDoubt) {}
 }

@@ -61,6 +61,11 @@ final class Header {
         return positions.getOrDefault(column, -1);
     }
 
+    /** Whether a heading of this header is that of a column which the table was asked for. */
+    boolean isKnown(String heading) {
+        return !unknown.contains(heading);
+    }
+
     Map<String, Integer> labels() {
         return labels;
     }

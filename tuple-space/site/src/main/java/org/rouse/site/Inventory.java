@@ -56,12 +56,12 @@ final class Inventory {
     private final Set<String> labelHeadings = new LinkedHashSet<>();
     private final boolean pointsWereRead;
 
-    Inventory(SiteFiles files, SiteFindings mistakes, SiteFindings warnings) {
+    Inventory(SiteFiles files, Set<String> declaredLabels, SiteFindings mistakes, SiteFindings warnings) {
         this.mistakes = mistakes;
         this.warnings = warnings;
         open = new OpenPoints(mistakes.stricter());
         protocols = List.of(
-                new ModbusColumns(mistakes, warnings),
+                new ModbusColumns(declaredLabels, mistakes, warnings),
                 new BacnetColumns(mistakes, warnings),
                 new MqttColumns(mistakes, warnings));
         readGateways(files);

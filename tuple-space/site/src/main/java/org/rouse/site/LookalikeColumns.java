@@ -19,6 +19,9 @@ import org.rouse.rules.Spelling;
  * Finds the columns that give a Modbus setting under another name, or in the other table. As a label such a column would leave the
  * setting at its default, and the wrong unit would be written or the wrong number read.
  *
+ * <p>No list has every name. So a label of a point, and a number about a device, must be declared in site.yaml. The list only gives
+ * the better message.
+ *
  * <p>None is taken for the setting, since tools disagree on what the names mean: a "scale factor" multiplies in one and divides in the
  * next, and an "offset" is as often an address as a value.
  */
@@ -27,6 +30,13 @@ final class LookalikeColumns {
     private static final String NUMBER = ".*[0-9].*";
     private static final String WHOLE = "(0x[0-9a-f]+|[0-9a-f]+h|[0-9]+([.,]0+)?)";
     private static final String NOT_NO = "(?!(no|n|false|0|none|normal|-)$).*";
+    private static final String PLACE_OR_RATING = "floor|level|storey|room|zone|ward|wing|building|area"
+            + "|kw|kva|hp$|power|volt|amps|phase|poles|^hz$|rating|rated|capacity|criticality|priority";
+    private static final Pattern NAMES_A_PLACE_OR_RATING = Pattern.compile(PLACE_OR_RATING);
+    private static final Pattern FRACTION = Pattern.compile("-?[0-9]*[.,][0-9]*[1-9][0-9]*|[0-9.,]+e-[0-9]+");
+    private static final Pattern MAY_BE_A_PORT =
+            Pattern.compile("(50[3-9]|5[1-9][0-9]|[6-9][0-9]{2}|[1-9][0-9]{3,4})([.,]0+)?");
+    private static final Pattern LABEL_OF_ANY_POINT = Pattern.compile("units?|description|notes?|comments?");
 
     /** A heading is matched by its letters and digits alone. The first row that fits it and the cell counts. */
     private static final List<Lookalike> KNOWN = List.of(
@@ -81,8 +91,7 @@ final class LookalikeColumns {
             // or its heading names a place, a rating or a rank.
             new Lookalike(
                     "modbus_unit",
-                    "^(?!.*(floor|level|storey|room|zone|ward|wing|building|area"
-                            + "|kw|kva|hp$|power|volt|amps|phase|poles|hz|rating|rated|capacity|criticality|priority))",
+                    "^(?!.*(" + PLACE_OR_RATING + "))",
                     "(?!0*1$)0*(1?[0-9]{1,2}|2[0-4][0-9]|25[0-5])([.,]0+)?|0x[0-9a-f]{1,2}",
                     true));
 
@@ -103,11 +112,14 @@ final class LookalikeColumns {
 
     private record Column(String file, String heading) {}
 
+    private final Set<String> declared;
     private final SiteFindings mistakes;
     private final Map<Column, List<Lookalike>> candidates = new HashMap<>();
     private final Set<Column> told = new HashSet<>();
 
-    LookalikeColumns(SiteFindings mistakes) {
+    /** The {@code declared} labels are given by their letters. */
+    LookalikeColumns(Set<String> declared, SiteFindings mistakes) {
+        this.declared = declared;
         this.mistakes = mistakes;
     }
 
@@ -117,10 +129,47 @@ final class LookalikeColumns {
 
     void checkPoint(Row point, Row device) {
         check(POINTS, point, device);
+        point.labels().forEach((heading, cell) -> {
+            if (!LABEL_OF_ANY_POINT.matcher(Header.letters(heading)).matches()) {
+                requireDeclared(new Column(POINTS, heading), point, "scale, data_type or word_order");
+            }
+        });
+    }
+
+    /** Rules select devices by their labels, so only one that could be a port or a scale has to be declared. */
+    void checkNumbersOfDevice(Row device) {
+        device.labels().forEach((heading, cell) -> {
+            String folded = Spelling.folded(cell);
+            boolean mayBeASetting = FRACTION.matcher(folded).matches()
+                    || (MAY_BE_A_PORT.matcher(folded).matches() && !isGiven("modbus_port", device, device));
+            if (mayBeASetting
+                    && !NAMES_A_PLACE_OR_RATING.matcher(Header.letters(heading)).find()) {
+                requireDeclared(new Column(DEVICES, heading), device, "modbus_port, or scale in " + POINTS);
+            }
+        });
+    }
+
+    private void requireDeclared(Column column, Row row, String examples) {
+        String letters = Header.letters(column.heading);
+        if (!declared.contains(letters) && !row.header().isKnown(column.heading) && told.add(column)) {
+            mistakes.add(
+                    column.file,
+                    row.line(),
+                    "the column " + Names.quoted(column.heading)
+                            + " would be ignored; rename it if it gives a setting such as " + examples
+                            + ", and otherwise " + declaration(column.heading));
+        }
+    }
+
+    private static String declaration(String heading) {
+        return "list it in " + SiteFiles.SETTINGS + ", as in labels: [" + Header.letters(heading) + "]";
     }
 
     private void check(String file, Row row, Row device) {
         row.labels().forEach((heading, cell) -> {
+            if (declared.contains(Header.letters(heading))) {
+                return;
+            }
             Column column = new Column(file, heading);
             candidates.computeIfAbsent(column, LookalikeColumns::candidatesFor).stream()
                     .filter(lookalike ->
@@ -131,7 +180,8 @@ final class LookalikeColumns {
                             file,
                             row.line(),
                             "the column " + Names.quoted(heading) + " holds " + Names.quoted(cell) + ", "
-                                    + advice(file, settingFor(file, lookalike))));
+                                    + advice(file, settingFor(file, lookalike)) + "; if it is a label, "
+                                    + declaration(heading)));
         });
     }
 
@@ -173,13 +223,12 @@ final class LookalikeColumns {
     private static String advice(String file, @Nullable String setting) {
         if (setting == null) {
             return "which looks like a Modbus setting that Rouse does not have and would ignore;"
-                    + " count addresses from 0, invert a value in the rules, and then remove or rename the column";
+                    + " count addresses from 0, invert a value in the rules, and then remove the column";
         }
         return "which looks like the setting " + setting + " but would only be a label; "
                 + (fileOf(setting).equals(file)
-                        ? "rename it to " + setting + " if it means that, and otherwise fill in " + setting
-                                + " beside it or give it another name"
-                        : "give " + setting + " in " + fileOf(setting) + ", and remove or rename this column");
+                        ? "rename it to " + setting + " if it means that"
+                        : "give " + setting + " in " + fileOf(setting) + ", and remove this column");
     }
 
     private static String fileOf(String setting) {

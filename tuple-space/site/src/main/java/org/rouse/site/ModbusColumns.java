@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -68,10 +69,10 @@ final class ModbusColumns implements WiredColumns {
             Map<String, Point> points,
             SortedMap<String, Place> registers) {}
 
-    ModbusColumns(SiteFindings mistakes, SiteFindings warnings) {
+    ModbusColumns(Set<String> declaredLabels, SiteFindings mistakes, SiteFindings warnings) {
         this.mistakes = mistakes;
         this.warnings = warnings;
-        this.lookalikes = new LookalikeColumns(mistakes.stricter());
+        this.lookalikes = new LookalikeColumns(declaredLabels, mistakes.stricter());
     }
 
     @Override
@@ -85,6 +86,7 @@ final class ModbusColumns implements WiredColumns {
             return;
         }
         lookalikes.checkDevice(row);
+        lookalikes.checkNumbersOfDevice(row);
         Endpoint endpoint = mistakes.cell(DEVICES, row, () -> endpoint(row), NOWHERE);
         int unit = row.has("modbus_unit") ? mistakes.cell(DEVICES, row, () -> row.whole("modbus_unit", 0, 255), 1) : 1;
         setting(row, "modbus_connections", 0, () -> agreedConnections(row, endpoint));

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.rouse.tuples.Value;
 
 /**
  * Where a gateway finds a piece of Modbus TCP equipment, and the register of each point by its name. A zero {@code timeout},
@@ -46,8 +47,10 @@ public record ModbusLink(
             Function function,
             @Nullable BigDecimal tolerance,
             @Nullable Address feedback,
-            boolean writeOnly) {
-        static final Writing USUAL = new Writing(Function.EITHER, null, null, false);
+            boolean writeOnly,
+            InDoubt inDoubt,
+            @Nullable Value restartValue) {
+        static final Writing USUAL = new Writing(Function.EITHER, null, null, false, InDoubt.UNSAID, null);
     }
 
     /** Whether a write uses the Modbus function for one register or coil, or that for several. */

@@ -17,9 +17,11 @@ final class ObjectRow {
 
     private final Row row;
     private final Point point;
+    private final SiteFindings mistakes;
     private final SiteFindings warnings;
 
-    ObjectRow(Row row, Point point, SiteFindings warnings) {
+    ObjectRow(Row row, Point point, SiteFindings mistakes, SiteFindings warnings) {
+        this.mistakes = mistakes;
         this.row = row;
         this.point = point;
         this.warnings = warnings;
@@ -31,7 +33,7 @@ final class ObjectRow {
             throw row.bad("role", "is neither sensor nor actuator, as a BACnet object must be");
         }
         for (String column : RegisterRow.COLUMNS) {
-            if (row.has(column) && !column.equals(TOLERANCE)) {
+            if (row.has(column) && !column.equals(TOLERANCE) && !column.equals(InDoubt.COLUMN)) {
                 throw row.bad(
                         column,
                         "is a setting of Modbus, which a BACnet object would ignore; empty the cell, or rename the column");
@@ -57,11 +59,16 @@ final class ObjectRow {
         }
         boolean hasTolerance = PointRow.applies(
                 row, TOLERANCE, isActuator && type.isAnalog(), "a point that is no analog actuator", warnings);
+        boolean saysInDoubt = PointRow.applies(
+                row, InDoubt.COLUMN, isActuator && !commandable, "a sensor or a commandable object", warnings);
         return new BacnetLink.Mapped(
                 type,
                 Integer.parseInt(written.group(2)),
                 commandable,
-                hasTolerance ? RegisterRow.tolerance(row) : null);
+                hasTolerance ? RegisterRow.tolerance(row) : null,
+                saysInDoubt
+                        ? mistakes.stricter().cell(SiteFiles.POINTS, row, () -> InDoubt.read(row), InDoubt.UNSAID)
+                        : InDoubt.UNSAID);
     }
 
     /** The point with a range that its object can hold. */

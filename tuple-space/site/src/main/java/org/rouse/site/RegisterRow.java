@@ -21,6 +21,7 @@ import org.rouse.site.ModbusLink.Order;
 import org.rouse.site.ModbusLink.Place;
 import org.rouse.site.ModbusLink.Signal;
 import org.rouse.site.ModbusLink.Writing;
+import org.rouse.tuples.Value;
 
 /** Reads the cells of a row of points.csv that map a point of wired equipment. A wrong mapping throws {@link BadCell}. */
 final class RegisterRow {
@@ -35,6 +36,8 @@ final class RegisterRow {
             "tolerance",
             "feedback",
             "write_only",
+            InDoubt.COLUMN,
+            "restart_value",
             "signal");
 
     private static final int ADDRESSES = 1 << 16;
@@ -235,7 +238,7 @@ final class RegisterRow {
     }
 
     private Writing writing(Address at, Format format, Function usual) {
-        Function function = optional("write_function", isActuator(), "a sensor", () -> ownFunction(format))
+        Function function = optional("write_function", isActuator(), "a sensor", () -> function(row, "write_function"))
                 .orElse((format.width > 1 && usual == Function.SINGLE) ? Function.EITHER : usual);
         BigDecimal tolerance = optional(
                         "tolerance",
@@ -248,19 +251,15 @@ final class RegisterRow {
                 .orElse(null);
         boolean writeOnly = optional("write_only", isActuator(), "a sensor", () -> row.truth("write_only"))
                 .orElse(false);
+        InDoubt inDoubt = optional(InDoubt.COLUMN, isActuator(), "a sensor", () -> InDoubt.read(row))
+                .orElse(InDoubt.UNSAID);
+        Value restartValue = optional(
+                        "restart_value", isActuator(), "a sensor", () -> row.value("restart_value", point.type()))
+                .orElse(null);
         // Feedback already spares the written register from being read.
-        return isActuator() ? new Writing(function, tolerance, feedback, writeOnly && feedback == null) : Writing.USUAL;
-    }
-
-    private Function ownFunction(Format format) {
-        Function function = function(row, "write_function");
-        if (function == Function.SINGLE && format.width > 1) {
-            throw row.bad(
-                    "write_function",
-                    "writes one register, and half of this " + format
-                            + " is another number; use 16, or leave it empty");
-        }
-        return function;
+        return isActuator()
+                ? new Writing(function, tolerance, feedback, writeOnly && feedback == null, inDoubt, restartValue)
+                : Writing.USUAL;
     }
 
     static BigDecimal tolerance(Row row) {

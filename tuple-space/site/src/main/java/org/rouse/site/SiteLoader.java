@@ -84,7 +84,7 @@ public final class SiteLoader {
         });
         SiteSettings settings = new SiteSettings(files, mistakes);
         ZoneId timeZone = settings.timeZone();
-        Inventory inventory = new Inventory(files, mistakes, warnings);
+        Inventory inventory = new Inventory(files, settings.labels(), mistakes, warnings);
         BuildingTable buildings = new BuildingTable(files, mistakes, warnings);
         RuleBook book = new RuleBook(
                 rules.join(),

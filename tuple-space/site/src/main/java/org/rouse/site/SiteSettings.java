@@ -9,7 +9,9 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.ZoneId;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -20,12 +22,14 @@ import org.rouse.rules.Names;
 
 /** Reads site.yaml. */
 final class SiteSettings {
+    private static final String LABELS = "labels";
     private static final Pattern DAYS_OR_YEARS = Pattern.compile("(?i)([1-9]\\d{0,4}) ?(d|days?|y|years?)");
     private static final int MOST_DAYS = 36_525;
     private static final int LEAST_HISTORY_MIB = 8;
     private static final int MOST_HISTORY_MIB = 65_536;
 
     private final Map<String, Consumer<String>> readers = new TreeMap<>();
+    private final Set<String> labels = new HashSet<>();
     private @Nullable ZoneId timeZone;
     private int auditDays = Retention.USUAL.auditDays();
     private int trendDays = Retention.USUAL.trendDays();
@@ -34,6 +38,7 @@ final class SiteSettings {
 
     SiteSettings(SiteFiles files, SiteFindings mistakes) {
         readers.put("time_zone", value -> timeZone = zone(value));
+        readers.put(LABELS, value -> labels.add(Header.letters(value)));
         readers.put("keep_audit", value -> auditDays = days(value));
         readers.put("keep_trends", value -> trendDays = days(value));
         readers.put("keep_history", value -> historyDays = days(value));
@@ -59,6 +64,11 @@ final class SiteSettings {
         return timeZone;
     }
 
+    /** The headings that are declared to be mere labels, by their letters. */
+    Set<String> labels() {
+        return labels;
+    }
+
     Retention retention() {
         return new Retention(auditDays, trendDays, historyDays, historyMib);
     }
@@ -72,7 +82,10 @@ final class SiteSettings {
         while (yaml.nextToken() == JsonToken.FIELD_NAME) {
             String key = yaml.currentName();
             int line = lineOf(yaml);
-            yaml.nextToken();
+            if (yaml.nextToken() == JsonToken.START_ARRAY && Header.letters(key).equals(LABELS)) {
+                readLabels(yaml, mistakes);
+                continue;
+            }
             String value = yaml.getText();
             yaml.skipChildren();
             try {
@@ -85,6 +98,17 @@ final class SiteSettings {
                         .accept(value);
             } catch (BadCell bad) {
                 mistakes.add(SETTINGS, line, String.valueOf(bad.getMessage()));
+            }
+        }
+    }
+
+    private void readLabels(JsonParser yaml, SiteFindings mistakes) throws IOException {
+        for (JsonToken next = yaml.nextToken(); next != null && next != JsonToken.END_ARRAY; next = yaml.nextToken()) {
+            if (next.isScalarValue()) {
+                labels.add(Header.letters(yaml.getText()));
+            } else {
+                mistakes.add(SETTINGS, lineOf(yaml), "expected headings, as in \"labels: [Asset no, Maker]\"");
+                yaml.skipChildren();
             }
         }
     }

@@ -35,7 +35,8 @@ class BacnetColumnsTest {
                         List.of(14, 14, 14, 14, 14),
                         Duration.ofSeconds(1),
                         false,
-                        new TreeMap<>(Map.of("x", new BacnetLink.Mapped(BacnetType.ANALOG_OUTPUT, 3, true, null)))));
+                        new TreeMap<>(Map.of(
+                                "x", new BacnetLink.Mapped(BacnetType.ANALOG_OUTPUT, 3, true, null, InDoubt.UNSAID)))));
     }
 
     @Test

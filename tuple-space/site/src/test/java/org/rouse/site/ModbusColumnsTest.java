@@ -6,13 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.rouse.knownbugs.KnownBug;
+import org.rouse.tuples.Value;
 
 class ModbusColumnsTest {
     @Test
@@ -58,8 +60,8 @@ class ModbusColumnsTest {
         Site site = SiteLoader.load(files(
                 "modbus_port,modbus_timeout_s,modbus_largest_read,modbus_write_function",
                 "1502,1.5,16,FC16",
-                "data_type,value_offset,byte_order,tolerance,feedback",
-                "float64,-40,DCBA,0.5,input 0x20"));
+                "data_type,value_offset,byte_order,tolerance,feedback,In doubt,restart_value",
+                "float64,-40,DCBA,0.5,input 0x20,Write,20"));
 
         ModbusLink link =
                 (ModbusLink) requireNonNull(requireNonNull(site.device("h/fan")).wiring());
@@ -77,7 +79,9 @@ class ModbusColumnsTest {
                                 ModbusLink.Function.MULTIPLE,
                                 new BigDecimal("0.5"),
                                 new ModbusLink.Address(ModbusLink.Table.INPUT, 32, null),
-                                false),
+                                false,
+                                InDoubt.WRITE,
+                                Value.of(20)),
                         ModbusLink.Signal.NONE));
     }
 
@@ -96,7 +100,8 @@ class ModbusColumnsTest {
     modbus_largest_read   | 126  | note                           | x                        | is not between 1 and 125
     modbus_largest_read   | 2    | data_type,word_order           | int64,ABCD               | takes 4 registers
     modbus_write_function | 3    | note                           | x                        | is not a function that writes
-    note                  | x    | data_type,word_order,write_function | int32,ABCD,6        | half of this int32
+    note                  | x    | in_doubt                       | yes                      | is neither wait nor write
+    note                  | x    | restart_value                  | last                     | restart_value 'last'
     note                  | x    | data_type,word_order,byte_order | int32,high-first,CDAB   | disagree
     note                  | x    | byte_order                     | little-endian            | must be high-first or low-first
     note                  | x    | tolerance                      | -1                       | is below zero
@@ -145,12 +150,13 @@ class ModbusColumnsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
     Unit                 | ICU  | Unit               | Hz
-    Floor                | 3    | Function           | Supply fan
+    Floor                | 3    | Description        | Supply fan
+    Room,Model           | 0.01,X100 | Notes         | 0.1
     Motor kW,Phases      | 15,3 | note               | x
     Criticality          | 2    | note               | x
     Feeds                | 1    | note               | x
-    Type                 | AHU  | Address            | 40006
-    Slave ID,modbus_unit | 7,7  | Scale factor,scale | 10,0.1
+    Type                 | AHU  | Comment            | 40006
+    Slave ID,modbus_unit | 7,7  | scale              | 0.1
     """)
     void aLabelOrARepeatedSettingIsNoMistake(
             String deviceColumns, String deviceCells, String pointColumns, String pointCells) {
@@ -165,11 +171,49 @@ class ModbusColumnsTest {
                 .hasMessageContaining("modbus_unit");
     }
 
-    @Test
-    @KnownBug(name = "misleading-lookups", failsWith = "Expecting code to raise a throwable")
-    void aScaleUnderAHeadingThatNoPatternFitsIsAMistake() {
-        assertThatThrownBy(() -> SiteLoader.load(files("note", "x", "Hz per count", "0.1")))
-                .hasMessageContaining("scale");
+    /** misleading-lookups */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    note         | x    | Hz per count | 0.1        | hzpercount
+    note         | x    | Vorzeichen   | ja         | vorzeichen
+    note         | x    | Function     | Supply fan | function
+    note         | x    | Scale factor | 10         | scalefactor
+    Hz per count | 0.1  | note         | x          | hzpercount
+    Anschluss    | 1502 | note         | x          | anschluss
+    Follower ID  | 7    | note         | x          | followerid
+    """)
+    void aColumnThatMayBeASettingIsAMistakeUntilItIsDeclaredALabel(
+            String deviceColumn, String deviceCell, String pointColumn, String pointCell, String letters) {
+        SiteFiles files = files(deviceColumn, deviceCell, pointColumn, pointCell);
+        String line = "labels: [" + letters + "]";
+
+        assertThatThrownBy(() -> SiteLoader.load(files)).hasMessageContaining(line);
+        assertThat(SiteLoader.loadStored(files).warnings()).hasSize(1);
+        for (String settings :
+                List.of(line, "labels:\n- " + deviceColumn + "\n- " + pointColumn + "\nkeep_audit: 1y")) {
+            assertThat(SiteLoader.load(with(files, "site.yaml", settings)).warnings())
+                    .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 80, 1", "'', 0, 0", "wait, 80, 0", "write, 80, 0"})
+    void aSafetyRuleThatStartsAPointIsWarnedOfUntilThatSaysWhatToDoInDoubt(String inDoubt, int speed, int warnings) {
+        SiteFiles files = with(
+                files("note", "x", "in_doubt", inDoubt),
+                "rules/a.rules",
+                "bag h/mode\nrule purge\npriority safety\nwhen\nget h/mode (1)\ndo\nput h/fan (\"speed\", " + speed
+                        + ")\nend");
+
+        assertThat(SiteLoader.load(files).warnings())
+                .filteredOn(warning -> warning.cause().contains("in_doubt"))
+                .hasSize(warnings);
+    }
+
+    private static SiteFiles with(SiteFiles files, String name, String text) {
+        Map<String, String> more = new HashMap<>(files.files());
+        more.put(name, text);
+        return SiteFiles.of(more);
     }
 
     @Test

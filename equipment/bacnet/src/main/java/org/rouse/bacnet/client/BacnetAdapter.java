@@ -65,7 +65,8 @@ public final class BacnetAdapter implements Adapter {
                                 | 3,
                         Equipment.Reading.DIRECT,
                         Equipment.Signal.NONE,
-                        object))
+                        object,
+                        new Equipment.Recovery(object.spec().getWritesInDoubt(), null)))
                 .toList();
         return Equipment.of(device, points, bacnet, (int) digest(bacnet));
     }

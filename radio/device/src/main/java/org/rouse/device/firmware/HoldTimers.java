@@ -72,6 +72,11 @@ public final class HoldTimers {
         leftMsById.forEach((id, leftMs) -> dueUsById.replace(id, board.uptimeUs() + leftMs * Uptime.MS));
     }
 
+    /** For a hold whose time something else counts too. */
+    public void endWithin(long id, int leftMs) {
+        dueUsById.computeIfPresent(id, (same, dueUs) -> Math.min(dueUs, board.uptimeUs() + leftMs * Uptime.MS));
+    }
+
     /** Where a report costs no airtime, the end of a brief hold is reported too. */
     public void reportEveryEnd() {
         reportsAll = true;

@@ -14,6 +14,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.OpenPoints;
 import org.rouse.rules.Names;
 import org.rouse.site.BacnetLink;
+import org.rouse.site.InDoubt;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDevice;
@@ -57,7 +58,8 @@ final class BacnetSpecs {
                 .setPoint(point.name())
                 .setType(mapped.type().code)
                 .setInstance(mapped.instance())
-                .setCommandable(mapped.commandable());
+                .setCommandable(mapped.commandable())
+                .setWritesInDoubt(mapped.inDoubt() == InDoubt.WRITE);
         if (point.deadband() != null) {
             object.setDeadband(Protos.data(Value.of(point.deadband())));
         }

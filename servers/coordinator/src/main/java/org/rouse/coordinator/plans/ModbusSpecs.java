@@ -10,6 +10,7 @@ import org.rouse.messages.proto.ModbusSpec;
 import org.rouse.messages.proto.RegisterSpec;
 import org.rouse.messages.proto.ValueData;
 import org.rouse.rules.Limits;
+import org.rouse.site.InDoubt;
 import org.rouse.site.ModbusLink;
 import org.rouse.site.Point;
 import org.rouse.site.SiteDevice;
@@ -49,6 +50,7 @@ final class ModbusSpecs {
                 .setLowByteFirst(place.order().lowByteFirst())
                 .setFunction(RegisterSpec.Function.valueOf(writing.function().name()))
                 .setWriteOnly(writing.writeOnly())
+                .setWritesInDoubt(writing.inDoubt() == InDoubt.WRITE)
                 .setSignal(RegisterSpec.Signal.valueOf(place.signal().name()));
         if (place.at().bit() != null) {
             register.setBit(place.at().bit());
@@ -61,6 +63,9 @@ final class ModbusSpecs {
         }
         if (writing.tolerance() != null) {
             register.setTolerance(data(writing.tolerance()));
+        }
+        if (writing.restartValue() != null) {
+            register.setRestartValue(Protos.data(writing.restartValue()));
         }
         ModbusLink.Address feedback = writing.feedback();
         if (feedback != null) {

@@ -29,8 +29,10 @@ final class ReportLanes {
     private final Set<String> unyielding = new HashSet<>();
     private final Set<String> vital;
     private final Set<String> unmerged;
+    private final Plan plan;
 
     ReportLanes(Plan plan) {
+        this.plan = plan;
         Collection<Rule> rules = plan.rules().values();
         plan.source().getSafetyRulesList().forEach(rule -> urgent.addAll(rule.getDevicesList()));
         Map<String, List<Rule>> writers = new HashMap<>();
@@ -73,6 +75,14 @@ final class ReportLanes {
                         members, device -> vital.contains(device.getName()) && !urgent.contains(device.getName())))
                 .addAllYielding(addresses(members, device -> !unyielding.contains(device.getName())))
                 .addAllMergeable(addresses(members, this::isMergeable))
+                .addAllLimited(members.stream()
+                        .filter(DeviceSpec::hasBacnet)
+                        .flatMap(device -> plan.limitsOn(device.getName()).stream()
+                                .map(limit -> Roster.Limited.newBuilder()
+                                        .setDevice(device.getAddress())
+                                        .setPoint(limit.getPoint())
+                                        .build()))
+                        .toList())
                 .build();
     }
 

@@ -500,7 +500,11 @@ public final class Devices implements Cells.Listener {
             }
             if ((part.hasTimed() || WiredSpecs.isWired(device))
                     && ack.getBegan().getDropped()) {
-                drop(device.getName(), part, TimedParts.whyDropped(part.getTimed(), ack.getBegan()), true);
+                drop(
+                        device.getName(),
+                        part,
+                        TimedParts.whyDropped(part.getTimed(), ack.getBegan()),
+                        !ack.getBegan().getUnshown());
             } else {
                 context.log()
                         .recordLazily(Fact.newBuilder()

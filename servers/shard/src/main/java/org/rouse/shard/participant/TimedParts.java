@@ -68,6 +68,9 @@ public final class TimedParts {
     }
 
     static String whyDropped(TimedPart part, Began began) {
+        if (began.getUnshown()) {
+            return "its equipment accepted a small change and did not move; if it rounds, give the point a tolerance";
+        }
         if (part.getShortestMs() == 0) {
             return "its command ran out, or was replaced, before its output had taken it";
         }

@@ -145,6 +145,11 @@ public final class SimulatedController implements SimulatedEquipment, ObjectTabl
         return requests;
     }
 
+    /** Changes a sensor, and its notice is lost. */
+    public void setUntold(String point, double value) {
+        object(point).plain = value;
+    }
+
     @Override
     public void set(String point, double value) {
         if (object(point).isCommandable) {

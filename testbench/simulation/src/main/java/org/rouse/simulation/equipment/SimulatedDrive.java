@@ -88,6 +88,7 @@ public final class SimulatedDrive implements SimulatedEquipment {
     private final List<Ailment> ailments = new ArrayList<>();
     private int powerCuts;
     private int restarts;
+    private double restartValue;
     private long bootUs;
     private long workingUntilUs;
     private boolean wasBusy;
@@ -144,7 +145,12 @@ public final class SimulatedDrive implements SimulatedEquipment {
         bootUs = clock.nowUs();
         points.stream()
                 .filter(point -> point.kind() == Kind.OUTPUT && point.shownAt() != null)
-                .forEach(point -> set(point.name(), 0));
+                .forEach(point -> set(point.name(), point.isBoolean() ? 0 : restartValue));
+    }
+
+    /** What its outputs of numbers have after a power cut. */
+    public void restartAt(double value) {
+        restartValue = value;
     }
 
     Observer observer() {

@@ -20,12 +20,16 @@ final class DrawnDrive extends DrawnEquipment {
     static final String DEVICE_COLUMNS =
             "modbus_host,modbus_unit,modbus_timeout_s,modbus_largest_read,modbus_write_function,modbus_connections";
     static final String POINT_COLUMNS = "device,point,role,type,min,max,initial,register,data_type,scale,value_offset,"
-            + "word_order,byte_order,tolerance,feedback,write_only,signal";
+            + "word_order,byte_order,tolerance,feedback,write_only,signal,in_doubt,restart_value";
     static final long SLOW_ANSWER_US = 1_200_000;
 
     final String host;
     final int unit;
     final Habits habits;
+
+    String inDoubt = "";
+    /** Of its outputs of numbers. */
+    int restartValue;
 
     private final Dice dice;
     private final boolean isFunctionTold;
@@ -67,6 +71,15 @@ final class DrawnDrive extends DrawnEquipment {
                     Table.DISCRETE,
                     place(Table.DISCRETE, Coding.PLAIN).number()));
         }
+    }
+
+    void drawRecovery(Dice own) {
+        inDoubt = own.pick(List.of("", "wait", "write"));
+        restartValue = own.chance(0.3) ? 14 : 0;
+    }
+
+    boolean waitsInDoubt() {
+        return !inDoubt.equals("write");
     }
 
     boolean isSlow() {
@@ -114,7 +127,9 @@ final class DrawnDrive extends DrawnEquipment {
                 point.rounding() == Rounding.WHOLE ? "0.5" : "",
                 shownAt == null || shownAt.equals(point.at()) ? "" : text(shownAt),
                 shownAt == null ? "yes" : "",
-                isOutput || point.kind() == Kind.SENSOR ? "" : word(point.kind()));
+                isOutput || point.kind() == Kind.SENSOR ? "" : word(point.kind()),
+                isOutput ? inDoubt : "",
+                isOutput && !point.isBoolean() && restartValue != 0 ? Integer.toString(restartValue) : "");
     }
 
     private void addNumber(String point) {

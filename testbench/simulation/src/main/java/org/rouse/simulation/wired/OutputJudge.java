@@ -49,9 +49,26 @@ final class OutputJudge {
         judge.appliedMeansTaken();
         judge.itSettlesInTime();
         judge.aTakeoverIsLeftAlone();
+        judge.anUnsavedStartIsNotMadeAgain();
         judge.aValueThatStandsIsNotWrittenAgain();
         judge.peopleAreShownWhereItStands();
         return judge.findings;
+    }
+
+    /** Whether a gateway that died then may have been sending the output a start, which it would wait with. */
+    static boolean mayBeInDoubt(PlantHistory history, Output output, long diedUs) {
+        Boolean isReadable = history.waiting.get(output.name());
+        if (isReadable == null) {
+            return false;
+        }
+        OutputJudge judge = new OutputJudge(history, output);
+        double stands = judge.standsAt(diedUs);
+        boolean wasJustWritten = judge.moves.stream()
+                .anyMatch(move -> move.write() != null && move.atUs() > diedUs - NOTICE_US && move.atUs() <= diedUs);
+        return (!isReadable || stands == 0)
+                && judge.commanded.allowed(judge.appliedBefore(diedUs), diedUs).stream()
+                        .anyMatch(value -> value != 0
+                                && (Math.abs(value - stands) > SAME || wasJustWritten || judge.isOwedAt(diedUs)));
     }
 
     static String seconds(long us) {
@@ -143,6 +160,39 @@ final class OutputJudge {
                 }
             }
         }
+    }
+
+    /** Another command that is open may rightly give the same value. */
+    private void anUnsavedStartIsNotMadeAgain() {
+        for (Move start : history.unsavedStarts) {
+            moves.stream()
+                    .filter(move ->
+                            start.output().equals(output.name()) && move.write() != null && move.atUs() > start.atUs())
+                    .findFirst()
+                    .filter(next -> next.stands() == start.stands()
+                            && commanded.commands().stream()
+                                            .filter(command -> command.proposedUs() < next.atUs()
+                                                    && commanded.appliedUs(command) > start.atUs())
+                                            .count()
+                                    <= (commanded.commands().stream()
+                                                    .anyMatch(command -> isOpenAt(command, start.atUs()))
+                                            ? 1
+                                            : 0)
+                            && history.handBacks.stream()
+                                    .noneMatch(back -> back.device().equals(device)
+                                            && back.atUs() > start.atUs() - ORDER_TRAVELS_US
+                                            && back.atUs() <= next.atUs()))
+                    .ifPresent(next -> find(
+                            "started-once", next.atUs(), "was written " + next.stands() + " again, with no hand-back"));
+        }
+    }
+
+    private boolean isOwedAt(long atUs) {
+        return commanded.commands().stream().anyMatch(command -> isOpenAt(command, atUs));
+    }
+
+    private boolean isOpenAt(Command command, long atUs) {
+        return command.proposedUs() <= atUs && commanded.appliedUs(command) > atUs;
     }
 
     /** A device that joins for the first time is written its initial values, whatever it stands at. */

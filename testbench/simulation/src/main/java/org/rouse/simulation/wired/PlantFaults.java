@@ -61,6 +61,40 @@ final class PlantFaults {
         }
     }
 
+    /** In some rooms the gateway dies as a start arrives, and a person stops the output before it is back. */
+    void planADeathAtAStart(Dice own, long untilUs) {
+        long fromUs = own.chance(0.3) ? own.pick(requestsUs) : untilUs;
+        long lastsUs = 1_000L * own.between(200, 8_000);
+        PlantHistory history = plant.history;
+        plant.onWrite = move -> {
+            long nowUs = move.atUs();
+            Boolean isReadable = history.waiting.get(move.output());
+            if (isReadable == null
+                    || nowUs < fromUs
+                    || nowUs >= untilUs
+                    || move.stands() == 0
+                    || (isReadable && history.standsAt(move.output(), nowUs) != 0)
+                    || history.troubles.stream()
+                            .anyMatch(other -> other.touches(move.output().device(), nowUs, nowUs))) {
+                return;
+            }
+            plant.onWrite = later -> {};
+            count++;
+            history.unsavedStarts.add(move);
+            history.deathsUs.add(nowUs);
+            history.troubles.add(new Trouble(Kind.INTERFERENCE, move.output().device(), nowUs, nowUs + lastsUs));
+            strike(new Trouble(Kind.OUTAGE, null, nowUs, nowUs + lastsUs), "the gateway dies at a start", begins -> {
+                plant.site.campus().fault(Target.GATEWAY, PlantRoom.GATEWAY, Action.KILL, begins);
+                if (begins && isReadable) {
+                    plant.room.drives.stream()
+                            .filter(drive -> drive.name.equals(move.output().device()))
+                            .forEach(drive ->
+                                    plant.drive(drive).set(move.output().point(), 0));
+                }
+            });
+        };
+    }
+
     private void ailment(DrawnEquipment drive) {
         Ailment ailment = dice.pick(List.of(Ailment.values()));
         Kind kind = ailment == Ailment.IGNORES_WRITES ? Kind.INTERFERENCE : Kind.OUTAGE;
@@ -136,9 +170,12 @@ final class PlantFaults {
 
     private void node(Target target, String name) {
         Action action = dice.pick(List.of(Action.KILL, Action.KILL, Action.PAUSE, Action.ISOLATE));
-        strike(Kind.OUTAGE, null, name + " " + action, begins -> plant.site
+        Trouble trouble = strike(Kind.OUTAGE, null, name + " " + action, begins -> plant.site
                 .campus()
                 .fault(target, name, action, begins));
+        if (target == Target.GATEWAY && action == Action.KILL) {
+            plant.history.deathsUs.add(trouble.fromUs());
+        }
     }
 
     private void rarity(DrawnEquipment equipment) {

@@ -28,7 +28,22 @@ final class PlantHistory {
     /** Every value that each sensor has had. */
     final Map<PointName, Set<Double>> sensed = new HashMap<>();
 
+    /** The outputs that wait when a start is in doubt, and whether each can be read. */
+    final Map<PointName, Boolean> waiting = new HashMap<>();
+    /** When the gateway was killed. */
+    final List<Long> deathsUs = new ArrayList<>();
+    /** The starts at which the gateway was killed. A person then stopped each output that can be read. */
+    final List<Move> unsavedStarts = new ArrayList<>();
+
     long endUs;
+
+    double standsAt(PointName output, long atUs) {
+        double stands = 0;
+        for (Move move : moves) {
+            stands = (move.output.equals(output) && move.atUs <= atUs) ? move.stands : stands;
+        }
+        return stands;
+    }
 
     /** A point of a device. */
     record PointName(String device, String point) {

@@ -76,11 +76,20 @@ final class PlantJudge {
             } else if (showing.health().equals("override")
                     && history.troubles.stream()
                             .noneMatch(trouble ->
-                                    trouble.touches(device, sinceUs, showing.atUs()) && mayLookLikeAPerson(trouble))) {
+                                    trouble.touches(device, sinceUs, showing.atUs()) && mayLookLikeAPerson(trouble))
+                    && !mayBeInDoubt(sinceUs, showing.atUs())) {
                 find("no-false-override", showing.atUs(), "showed override, and nobody had touched it");
                 return;
             }
         }
+    }
+
+    private boolean mayBeInDoubt(long fromUs, long toUs) {
+        return history.deathsUs.stream()
+                .filter(diedUs -> diedUs > fromUs && diedUs <= toUs)
+                .anyMatch(diedUs -> history.outputs.stream()
+                        .filter(output -> output.name().device().equals(device))
+                        .anyMatch(output -> OutputJudge.mayBeInDoubt(history, output, diedUs)));
     }
 
     /** A gateway that was itself away may have missed the signal of a restart. */

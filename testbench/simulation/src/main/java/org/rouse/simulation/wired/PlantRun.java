@@ -46,6 +46,9 @@ final class PlantRun implements Recorder {
     final WiredCampus site;
     final Map<String, SimulatedBridge> bridges = new HashMap<>();
     final List<String> story = new ArrayList<>();
+    /** It is told of each write, as that reaches its output. */
+    Consumer<Move> onWrite = move -> {};
+
     int commits;
     int aborts;
 
@@ -64,6 +67,11 @@ final class PlantRun implements Recorder {
         for (DrawnDrive drawn : room.drives) {
             SimulatedDrive drive =
                     new SimulatedDrive(clock, random.split(), drawn.points, drawn.habits, new Watch(drawn.name));
+            drive.restartAt(drawn.restartValue);
+            drawn.outputs().stream()
+                    .filter(point -> drawn.waitsInDoubt())
+                    .forEach(point ->
+                            history.waiting.put(new PointName(drawn.name, point.name()), point.shownAt() != null));
             drives.put(drawn.name, drive);
             story.add(drawn.name + ": " + drawn.habits + " behind " + room.bridges.get(drawn.host));
             requireNonNull(bridges.get(drawn.host)).attach(drawn.unit, drive);
@@ -218,7 +226,9 @@ final class PlantRun implements Recorder {
 
         @Override
         public void written(String point, long sentUs, double written, double stands) {
-            moved(new Move(new PointName(device, point), clock.nowUs(), stands, new Write(sentUs, written)));
+            Move move = new Move(new PointName(device, point), clock.nowUs(), stands, new Write(sentUs, written));
+            onWrite.accept(move);
+            moved(move);
             unreadSinceUs.put(new PointName(device, point), clock.nowUs());
         }
 

@@ -39,9 +39,12 @@ public final class WiredSoak {
     public static Soak.Verdict run(Bus bus, long seed, @Nullable Path out) {
         return Soak.caught(seed, () -> {
             Dice dice = new Dice(seed);
-            PlantRun plant = new PlantRun(new PlantRoom(dice.split(), bus), seed);
+            PlantRoom room = new PlantRoom(dice.split(), bus);
+            Dice doubts = new Dice(~seed);
+            room.drives.forEach(drive -> drive.drawRecovery(doubts));
+            PlantRun plant = new PlantRun(room, seed);
             try {
-                int faults = play(plant, dice);
+                int faults = play(plant, dice, doubts);
                 List<String> findings = PlantJudge.findings(plant.history);
                 plant.room.controllers.forEach(
                         drawn -> findings.addAll(SlotJudge.findings(plant.history, drawn, plant.controller(drawn))));
@@ -58,7 +61,7 @@ public final class WiredSoak {
         });
     }
 
-    private static int play(PlantRun plant, Dice dice) {
+    private static int play(PlantRun plant, Dice dice, Dice doubts) {
         plant.room.equipment().forEach(drive -> plant.sense(drive, 0));
         plant.site.start();
         long startUs = plant.clock.nowUs();
@@ -69,6 +72,7 @@ public final class WiredSoak {
         long busyUntilUs = startUs + QUIET_US + BUSY_US;
         PlantFaults faults = new PlantFaults(plant, dice.split(), clients.plan(startUs + QUIET_US, busyUntilUs));
         faults.plan();
+        faults.planADeathAtAStart(doubts, busyUntilUs);
         clients.watch();
         long quietFromUs =
                 plant.history.troubles.stream().mapToLong(Trouble::toUs).reduce(busyUntilUs, Math::max);

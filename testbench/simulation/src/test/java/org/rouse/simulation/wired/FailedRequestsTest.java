@@ -58,7 +58,11 @@ class FailedRequestsTest {
             Coding.Type type, double scale, Rounding rounding) {
         FanOnTrial<SimulatedDrive> fan = FanOnTrial.onModbus(new Coding(type, scale, 0, false, false), rounding, "");
         fan.apply("33.333333333");
-        fan.apply("33.3456");
+        assertThat(fan.put("33.3456").getOutcome()).isEqualTo(Outcome.COMMITTED);
+        fan.pass(6);
+        assertThat(fan.lastPart()).as("a change that moved nothing").isEqualTo(PartState.State.DROPPED);
+        fan.editSite(text -> text.replace("high-first,", "high-first,0.5"));
+        fan.apply("33.3333");
 
         assertThat(fan.submit(Urgency.SAFETY, "put b/fan (\"speed\", 0)").getOutcome())
                 .isEqualTo(Outcome.COMMITTED);

@@ -108,6 +108,10 @@ final class FanOnTrial<E> {
 
     /** A controller that is polled. Its sensor {@code temp} puts a tuple into {@code b/cold} each time it falls below zero. */
     static FanOnTrial<SimulatedController> onBacnet(Support readsMany) {
+        return onBacnet(readsMany, Support.REJECTS);
+    }
+
+    static FanOnTrial<SimulatedController> onBacnet(Support readsMany, Support subscribes) {
         VirtualClock clock = new VirtualClock(0);
         Watch watch = new Watch();
         BacnetAddress address = BacnetAddress.of(new UdpAddress("10.0.0.1", UdpAddress.BACNET_PORT));
@@ -121,7 +125,7 @@ final class FanOnTrial<E> {
                         new SimulatedObject("mode", BacnetType.MULTI_STATE_OUTPUT, 1, true),
                         new SimulatedObject("temp", BacnetType.ANALOG_INPUT, 1, false)),
                 new SimulatedController.Habits(
-                        readsMany, Support.REJECTS, 0, Apdu.LARGEST_BYTES, Apdu.LARGEST_BYTES, true, false, 0, 2_000),
+                        readsMany, subscribes, 0, Apdu.LARGEST_BYTES, Apdu.LARGEST_BYTES, true, false, 0, 2_000),
                 watch);
         SiteFiles files = SiteFiles.of(Map.of(
                 "gateways.csv",
@@ -163,6 +167,11 @@ final class FanOnTrial<E> {
         files.replaceAll((name, text) -> edit.apply(text));
         site.await(site.campus().apply(SiteFiles.of(files)));
         pass(20);
+    }
+
+    void addFile(String name, String text) {
+        files.put(name, text);
+        editSite(UnaryOperator.identity());
     }
 
     void restartGateway() {
@@ -232,6 +241,14 @@ final class FanOnTrial<E> {
         return ask(ShardRequest.newBuilder().setStatus(true)).getStatus().getAlarmsList().stream()
                 .map(Alarm::getKind)
                 .toList();
+    }
+
+    long conditionId(String kind) {
+        return ask(ShardRequest.newBuilder().setStatus(true)).getStatus().getAlarmsList().stream()
+                .filter(alarm -> alarm.getKind().equals(kind))
+                .findFirst()
+                .orElseThrow()
+                .getConditionId();
     }
 
     private ShardReply ask(ShardRequest.Builder request) {

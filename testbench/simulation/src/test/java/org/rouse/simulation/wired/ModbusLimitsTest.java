@@ -7,7 +7,6 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
 import org.rouse.messages.proto.Urgency;
@@ -17,8 +16,8 @@ import org.rouse.simulation.equipment.SimulatedDrive;
 
 /** Where what Rouse can know of a drive ends. */
 class ModbusLimitsTest {
+    /** ignored-write-passes-for-rounding */
     @Test
-    @KnownBug(name = "ignored-write-passes-for-rounding", failsWith = "a write that was ignored")
     void aSmallChangeThatADriveAcceptsAndIgnoresIsNotApplied() {
         FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT16, 0.1);
         fan.apply(20);
@@ -26,7 +25,10 @@ class ModbusLimitsTest {
         assertThat(fan.put(20.3).getOutcome()).isEqualTo(Outcome.COMMITTED);
         fan.pass(5);
 
-        assertThat(fan.lastPart()).as("a write that was ignored").isNotEqualTo(PartState.State.APPLIED);
+        assertThat(fan.lastPart()).as("a write that was ignored").isEqualTo(PartState.State.DROPPED);
+        assertThat(fan.alarms()).containsExactly("dropped");
+        fan.equipment.ail(SimulatedDrive.Ailment.IGNORES_WRITES, false);
+        fan.apply(20.3);
     }
 
     @Test
@@ -113,7 +115,38 @@ class ModbusLimitsTest {
     }
 
     @Test
-    @KnownBug(name = "modbus-repeats-and-halves", failsWith = "the writes of one command")
+    void aMixThatWouldLeaveTheRangeIsWrittenOnlyIfTheSiteAsksForFunction6() {
+        FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT32, 0.001);
+        fan.editSite(text -> text.replace("number,0,100", "number,20,100").replace("tolerance", "write_function"));
+        fan.apply(60);
+        assertThat(fan.put(70).getOutcome()).isEqualTo(Outcome.ABORTED);
+        fan.restartGateway();
+        fan.pass(15);
+        fan.put(70);
+        fan.pass(5);
+        assertThat(fan.watch.writes).allMatch(value -> value >= 20 && value <= 100);
+        assertThat(fan.alarms()).contains("fault");
+
+        fan.editSite(text -> text.replace("high-first,", "high-first,6"));
+        assertThat(fan.equipment.value("speed")).isEqualTo(70);
+    }
+
+    @Test
+    void theFaultOfARefusedWriteStaysOneAlarmThroughARestartOfTheGateway() {
+        FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT16, 1);
+        fan.apply(20);
+        fan.equipment.ail(SimulatedDrive.Ailment.REFUSES_WRITES, true);
+        fan.put(40);
+        fan.pass(5);
+        long id = fan.conditionId("fault");
+        fan.restartGateway();
+        fan.pass(20);
+
+        assertThat(fan.conditionId("fault")).isEqualTo(id);
+    }
+
+    /** modbus-repeats-and-halves */
+    @Test
     void aWriteOnlyPointIsWrittenOnceThoughItsGatewayDiesAtTheWrite() {
         FanOnTrial<SimulatedDrive> fan = fan(Coding.Type.UINT16, 1);
         fan.editSite(text -> text.replace("tolerance", "write_only").replace("high-first,", "high-first,yes"));
@@ -125,6 +158,7 @@ class ModbusLimitsTest {
                 .isNotEmpty()
                 .as("the writes of one command")
                 .hasSize(1);
+        assertThat(fan.alarms()).contains("override");
     }
 
     @Test

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.simulation.wired.PlantHistory.Command;
 import org.rouse.simulation.wired.PlantHistory.Move;
 import org.rouse.simulation.wired.PlantHistory.Part;
@@ -226,6 +228,40 @@ class PlantJudgeTest {
 
         show(51, "unreachable", 20);
         assertThat(broken()).containsExactly("sound-is-served");
+    }
+
+    @Test
+    void aStartThatIsMadeAgainAfterItsGatewayDiedAtItIsIllegalBeforeAHandBack() {
+        applied(put(5, 0), 5.2);
+        written(5.1, 0);
+        applied(put(10, 80), 15.2);
+        written(10.1, 80);
+        history.unsavedStarts.add(history.moves.get(2));
+        history.moves.add(new Move(SPEED, us(10.2), 0, null));
+        trouble(Kind.INTERFERENCE, 10.1, 14);
+        written(15.1, 80);
+        assertThat(broken()).containsExactly("started-once");
+
+        history.handBacks.add(new PlantHistory.HandBack(FAN, us(15)));
+        assertThat(broken()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 10.1, true, true", "0, 10.1, false, false", "0, 8, true, false", "40, 10.1, true, false"})
+    void aDeathExcusesAnOverrideOnlyAtTheStartOfAnOutputThatWaits(
+            double before, double diedAt, boolean waits, boolean isLegal) {
+        applied(put(5, before), 5.2);
+        written(5.1, before);
+        applied(put(10, 80), 15.2);
+        written(15.1, 80);
+        trouble(Kind.OUTAGE, diedAt, 12);
+        history.deathsUs.add(us(diedAt));
+        if (waits) {
+            history.waiting.put(SPEED, true);
+        }
+        show(14, "override", before);
+
+        assertThat(broken()).isEqualTo(isLegal ? List.of() : List.of("no-false-override"));
     }
 
     private List<String> broken() {
