@@ -273,9 +273,12 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
         }
         boolean moved = stood != null && !showsWhatStood(point, value);
         if (wanted != null && (isAsTakenBack(value) || showsCommand(point, wanted, seen, moved))) {
-            return moved || needsNoMove(wanted, value)
-                    ? new Actuator(wanted, new Stood(wanted, value), List.of(), new Standing())
-                    : this;
+            if (moved || needsNoMove(wanted, value)) {
+                return new Actuator(wanted, new Stood(wanted, value), List.of(), new Standing());
+            }
+            if (stood != null) {
+                return this;
+            }
         }
         if (state instanceof Taken taken) {
             return seen.atUs < taken.untilUs ? this : neverShown(point, taken, seen);

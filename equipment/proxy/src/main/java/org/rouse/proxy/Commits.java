@@ -284,8 +284,18 @@ final class Commits {
                 .anyMatch(point -> {
                     Command wanted = outputs.at(point).wanted();
                     return (wanted != null && partOf(wanted.tuple()) == part.commit.getNumber())
+                            || mayHaveUncovered(part, point)
                             || part.ops.stream().anyMatch(op -> op.writes() && op.point() == point);
                 });
+    }
+
+    /** A release leaves no tuple, so any part from before a start may be the one whose start is in doubt. */
+    private boolean mayHaveUncovered(Part part, int point) {
+        Command wanted = outputs.at(point).wanted();
+        return part.ops.isEmpty()
+                && outputs.at(point).isPresumed()
+                && wanted != null
+                && partOf(wanted.tuple()) < part.commit.getNumber();
     }
 
     private boolean hasOvertaken(Part part) {
@@ -316,11 +326,17 @@ final class Commits {
     private void dropWhatIsOvertaken(int point) {
         Command waits = outputs.at(point).wanted();
         Command next = command(point, memory.output(point), false);
-        if (waits != null
-                && outputs.lost().wasWithheld(point, waits.tuple())
-                && isOpen(partOf(waits.tuple()))
-                && (next == null || !next.value().equals(waits.value()))) {
+        if (waits == null
+                || !outputs.lost().wasWithheld(point, waits.tuple())
+                || (next != null && next.value().equals(waits.value()))) {
+            return;
+        }
+        if (isOpen(partOf(waits.tuple()))) {
             noteDropped(partOf(waits.tuple()));
+        } else {
+            open.values().stream()
+                    .filter(part -> mayHaveUncovered(part, point))
+                    .forEach(part -> noteDropped(part.commit.getNumber()));
         }
     }
 

@@ -43,7 +43,7 @@ final class Driver {
     private static final long OVERDUE_US = 2_500_000;
     /** How long a write may wait for a shared line. The shard allows for that at the end of a lease. */
     private static final long WRITE_WAITS_US = 1_500_000;
-    /** How long the end of a hold waits for the disk to note that it starts something. After that only the shard is told. */
+    /** How long a start that ends a timed hold waits for its note on disk. After that only the shard is told. */
     private static final long NOTE_WAITS_US = 250_000;
     /** The first failure may be an old connection's. */
     private static final int FAILURES_FOR_SILENCE = 2;
@@ -266,8 +266,8 @@ final class Driver {
             onRound.accept(new Round(Map.of(), false));
             return;
         }
-        if (step instanceof Reconciler.Write end && end.command().endsHold()) {
-            long untilUs = outputs.unnotedSinceUs(end.point()) + NOTE_WAITS_US;
+        if (step instanceof Reconciler.Write noted) {
+            long untilUs = outputs.unnotedSinceUs(noted.point()) + NOTE_WAITS_US;
             step = nowUs < untilUs ? new Reconciler.Wait(untilUs) : step;
         }
         Map<Batch, Long> periodsUs = periodsUs();

@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.Sample;
+import org.rouse.messages.proto.Verb;
 import org.rouse.messages.proto.WrittenOutputs;
 import org.rouse.tuples.DeviceTupleIds;
 
@@ -113,6 +115,45 @@ class DoubtfulWritesTest {
         rig.restart();
 
         assertLeftStopped();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReleaseWhoseStartIsInDoubtStaysPendingUntilAHandBackOrAStop(boolean isStopped) {
+        rig.perform(put(SPEED, 80));
+        DeviceOp held = hold(SPEED, 0, 0);
+        rig.perform(held);
+        long release =
+                rig.prepare(held.toBuilder().setVerb(Verb.RELEASE).clearValue().build());
+        dieAtTheWriteOf(() -> {
+            rig.commit(release);
+            rig.pass(1_000);
+        });
+        rig.restart();
+        assertLeftStopped();
+        assertThat(rig.isApplied(release)).isFalse();
+
+        if (isStopped) {
+            rig.commit(rig.prepareForSafety(put(SPEED, 0)));
+        } else {
+            rig.handBack();
+        }
+        rig.pass(2_000);
+        assertThat(rig.acknowledgement(release).getBegan().getDropped()).isEqualTo(isStopped);
+    }
+
+    @Test
+    void aSpeedThatIsSetWhileAStopOfAnUnknownRegisterWaitsForItsLeaseIsLeftAlone() {
+        rig.grantsLeases = false;
+        rig.places[SPEED]++;
+        rig.restartWithBlankFlash();
+        rig.pass(3_000);
+        rig.registers[SPEED] = 50;
+        rig.pass(3_000);
+        rig.grantsLeases = true;
+        rig.pass(5_000);
+
+        assertThat(rig.registers[SPEED]).isEqualTo(50);
     }
 
     @Test
