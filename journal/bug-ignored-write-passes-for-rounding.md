@@ -1,12 +1,20 @@
-# An ignored write passes for rounding
+# An ignored write passed for rounding (mended)
 
 **Found by.** The seeded simulation of wired equipment.
 
-**Showed.** A drive at 20.0 acknowledges 20.3 and ignores it. The part is `applied`, while `rouse rd` says that the equipment stands at 20.
+**Showed.** A drive at 20.0 acknowledged 20.3 and ignored it. The part was `applied`, since the reading was within 2%.
 
-**Cause.** The reading is within the default tolerance of 2%.
+**Two runs that cannot be told apart.** A drive that keeps whole numbers gives the same answers to the same requests.
 
-**Still open.** A drive that keeps whole numbers gives the same answers to the same requests, and must not be locked out, as [it once was](bug-small-rounding-locks-equipment-out.md). Writing again would tell them apart only if the drive had stopped ignoring writes by then, and would keep every rounding drive from voting for 2 s more. A `tolerance` of 0 says that a point does not round.
-A write that is refused or lost [no longer passes](bug-modbus-refused-step-is-applied.md).
+| option | why not, or why |
+|---|---|
+| Demand a `tolerance` | It refuses nearly every site. |
+| Exact by default | A drive that rounds shows `override` and refuses a `safety` stop, as [it once did](bug-small-rounding-locks-equipment-out.md). |
+| Learn how a point rounds | One more guess. |
+| **Say that it is unknown** | The device stays in service, and nothing false is said. |
 
-**Test.** `ModbusLimitsTest.aSmallChangeThatADriveAcceptsAndIgnoresIsNotApplied` is expected to fail.
+**Fix.** Without a `tolerance`, a reading near the command counts only if the write moved it. Otherwise the part ends as `dropped`, and its alarm says to give a `tolerance` if the equipment rounds. That is saved, so sending the value again or restarting the gateway does not make it `applied`.
+
+**Cost.** A loop on a drive that rounds raises `dropped` until its point has a `tolerance`. `FailedRequestsTest` expected such a step to be `applied`, and now expects that only with a `tolerance`.
+
+**Tests.** `ModbusLimitsTest.aSmallChangeThatADriveAcceptsAndIgnoresIsNotApplied` and `DoubtfulWritesTest.aSmallChangeThatMovedNothingIsUnshownAgainAndAfterARestart`.

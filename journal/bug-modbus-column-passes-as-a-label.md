@@ -16,7 +16,9 @@ With `Scale factor` in `points.csv`, 21.5 read as 215.
 `LookalikeColumns` has the table. It also finds a real setting in the wrong file, a misspelling by one letter, and settings that Rouse lacks, such as `Inverted` and `1-based`.
 A stored site still opens, with a warning. A list of patterns missed headings such as `Follower ID`. So where `modbus_unit` is empty, any label from 0 to 255 is a mistake, unless it is 1, or its heading names a place or a rating. At first only places were spared, and an independent test found `kw`, `phases` and `criticality` refused.
 
-**Still open.** The other settings rest on the list alone, so a scale under `Hz per count` passes. `ModbusColumnsTest` has that as an expected failure.
+**misleading-lookups.** The other settings rested on the list alone, so a scale under `Hz per count` passed. Now a label can be declared in `site.yaml`, which makes refusing one cheap.
+Every extra column of a Modbus point must be declared, but for a unit, a description and notes. Rules select devices by their labels, so there it is only a number that could be a unit, a port or a scale, under a heading that names no place or rating.
+The list of patterns stays, since it also finds settings in the wrong file and gives the better message.
 
 For the same reason the new columns are `value_offset` and `write_function`, and not `offset` and `function`: point lists have columns of those names that mean something else.
 

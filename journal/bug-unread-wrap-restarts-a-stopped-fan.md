@@ -1,17 +1,21 @@
-# An uptime that runs over unread starts a stopped fan
+# An uptime that ran over unread started a stopped fan (mended)
 
 **Found by.** A review of [the fix for uptimes](bug-wrapped-uptime-restarts-a-stopped-fan.md).
 
-**Showed.** In a directed test, a 16-bit uptime went from 65,000 to 64 while the gateway was down for ten minutes. A fan that had been stopped meanwhile was written 80.
+**Showed.** A 16-bit uptime went from 65,000 to 64 while the gateway was down. A fan that had been stopped meanwhile was written 80.
 
-**Cause.** Any fall from below the top of the range counts as a restart.
+**What failed.** 0.4.1 took a fall for a restart unless one of five usual units explained it by the date. Half seconds, or a date that was set, fitted none.
 
-**Fix.** The gateway saves the date with the uptime. A fall is no restart if the counter would have come to that value in the time that has passed. No column gives the unit, so `UptimeWrap` tries 1, 10 and 100 ms, a second and a minute. Learning the unit was passed over: a gateway may see no tick before it dies.
+| option | why not, or why |
+|---|---|
+| Refuse uptimes under 32 bits | A register is 16 bits by default, and stored sites would lose their signal. |
+| Only a fall from the lower half is a restart | 16 bits of hundredths cross half their range in 5 minutes. And half of all real restarts would need a hand-back. |
+| **A fall is a restart only if the counter cannot have run over** | The burden of proof is reversed, and the speed is measured. |
 
-While the gateway stays up, its steady clock is tried too, so a step of the date hides no wrap. An uptime that 0.4.0 saved gets a date at its first reading.
+**Fix.** `UptimeReading` keeps a bound on how fast the counter has been seen to count, and saves it. A running gateway knows the time unread from its steady clock. Across its own restart it has only the date, so the counter must also have been in the lower half of its range. A date that went back counts as 12 days.
 
-**Cost.** A restart within about 5 s, and a thousandth of the time unread, of the moment of a wrap shows as `override`. The gateway's file has a new field.
+**Cost.** A restart that a wrap could also explain shows as `override`. For 16 bits of seconds, that is half of the power cuts that take the gateway down too.
 
-**Still open.** Other units, a wrap during the very outage that upgrades 0.4.0, and a date that is stepped while the gateway is down. Unless the unit is known, a wrap in half seconds gives the same readings as a restart in seconds. A `restarts` signal has no such doubt.
+**Limit.** The gateway is down for over half of the range, and its date says that little time has passed. Files, clocks and registers are then those of a short power cut, after which the drive must be written.
 
-**Tests.** `TakingBackTest.anUptimeThatRunsOverWhileTheGatewayIsDownIsNoRestart`, `anUptimeThatRunsOverInASilenceIsNoRestartThoughTheDateIsStepped`, `anUptimeThatAnEarlierReleaseSavedWithNoDateGetsOneAtItsNextReading` and `anUptimeThatFallsInASilenceIsARestartUnlessTheTimeExplainsIt`. `anUptimeInHalfSecondsThatRunsOverWhileTheGatewayIsDownIsNoRestart` is expected to fail.
+**Tests.** `TakingBackTest.aFallIsARestartOnlyIfTheUptimeCannotHaveRunOver` and `anUptimeInHalfSecondsThatRunsOverWhileTheGatewayIsDownIsNoRestart`.

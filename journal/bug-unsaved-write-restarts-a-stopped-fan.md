@@ -1,18 +1,20 @@
-# A write that never reached the gateway's disk starts a stopped fan again
+# A write that never reached the gateway's disk started a stopped fan again (mended)
 
 **Found by.** A review of [the fix for a gateway's restart](bug-gateway-restart-restarts-a-stopped-fan.md).
 
-**Showed.** In a directed test, a fan at 0 took 80, and its gateway died before saving the answer. The fan was stopped at its panel. The gateway returned, with or without its files, and wrote 80.
+**Showed.** A fan at 0 took 80, and its gateway died before saving the answer. The fan was stopped at its panel. The gateway returned and wrote 80.
 
-**Cause.** A write that was never sent leaves the same files and the same register as one that was made and undone.
+**Two runs that cannot be told apart.** A crash just before the write, and one just after it with a stop at the panel, leave the same files and registers.
 
-**Fix.** Just before it writes a value over 0 or `false`, the gateway saves the time. A refusal erases that note. If a later gateway finds the note, over 20 s old, and the output stopped, it [presumes an override](bug-late-first-join-is-an-override.md). So does one without files that owes a start. The part stays pending until a hand-back, or until a `safety` stop drops it.
+**What failed.** 0.4.1 wrote again if it was back within 20 s, because its tests demanded both actions for those same inputs. The 20 s went by the date, and using the steady clock made it worse. A forced move and the end of a hold were not covered.
 
-**Cost.** One more sync before each such write, and new fields in the gateway's file and its roster. A start in doubt waits for a person even at `safety`, and so do the later lines of its part.
+**Fix.** The gateway notes a start on disk before it sends it. One that finds the note and a stopped output [presumes an override](bug-late-first-join-is-an-override.md), however soon it is back. So does one that lacks its files, has an old copy, or takes over from another.
+A point that must start all the same says `in_doubt` = `write`. See [the design](accounting-for-registers.md).
 
-**Still open.** A gateway that is back within 20 s makes the write. So does one whose start was the end of a hold, which waits for no disk, and the new gateway after a forced move.
-The first try had no such time. It left committed starts unmade after a plain crash, at three moments of `CommittedWritesTest` and at the seed 103 of `soak --wired`, which fails `no-false-override`. A crash just before the write, and one just after it with a stop at the panel, leave the same files and registers. So those tests and the expected failure cannot all pass.
+The end of a hold waits up to 250 ms for its note. If the disk hangs it is written without one, and the shard's log of what was written serves instead. Noting it when the hold begins was passed over: every hold that ended while its gateway was down would have needed a hand-back.
 
-**Tests.** `OverrideTest.aStopIsNotUndoneByAGatewayWhoseDiskLacksTheAcceptedWrite`, and the case `unsaved-start-is-not-repeated`. `aStopIsNotUndoneByAGatewayThatLacksTheAcceptedWriteAndIsBackAtOnce` is expected to fail.
+**Cost.** A crash in the moment of a start leaves it pending with an alarm, even at `safety`.
 
-**A fix that was undone.** The 20 s go by the date, so a step can mislead them. Using the steady clock from the gateway's start made one that booted with a stale date start a stopped fan, as an independent test found. Taking the longer of the two ages is untried.
+**Limits.** If the disk hangs, and the gateway dies before the shard has heard of the write, nothing records it. A running gateway still repeats a start that got no answer, as the manual's limits say.
+
+**Tests.** `DoubtfulWritesTest`, `OverrideTest.aStopIsNotUndoneByAGatewayWhoseDiskLacksTheAcceptedWrite`, the check `started-once` of `soak --wired`, and the case `unsaved-start-is-not-repeated`.

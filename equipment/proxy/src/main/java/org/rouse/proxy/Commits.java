@@ -277,25 +277,21 @@ final class Commits {
         }
     }
 
-    /** A part from before a start is known only by the tuples that it has left. */
     private boolean isWithheld(Part part) {
         return outputs.lost().points().stream()
                 .filter(outputs.lost()::isWithheld)
-                .anyMatch(point -> {
-                    Command wanted = outputs.at(point).wanted();
-                    return (wanted != null && partOf(wanted.tuple()) == part.commit.getNumber())
-                            || mayHaveUncovered(part, point)
-                            || part.ops.stream().anyMatch(op -> op.writes() && op.point() == point);
-                });
+                .anyMatch(point -> waitsAt(part, point));
     }
 
-    /** A release leaves no tuple, so any part from before a start may be the one whose start is in doubt. */
-    private boolean mayHaveUncovered(Part part, int point) {
+    /**
+     * A part from before a start is known only by the tuples that it has left. A release leaves none, and a later part may have put the
+     * same value, so any such part may be the one whose start is in doubt.
+     */
+    private boolean waitsAt(Part part, int point) {
         Command wanted = outputs.at(point).wanted();
-        return part.ops.isEmpty()
-                && outputs.at(point).isPresumed()
-                && wanted != null
-                && partOf(wanted.tuple()) < part.commit.getNumber();
+        return (wanted != null && partOf(wanted.tuple()) == part.commit.getNumber())
+                || (part.ops.isEmpty() && outputs.at(point).isPresumed())
+                || part.ops.stream().anyMatch(op -> op.writes() && op.point() == point);
     }
 
     private boolean hasOvertaken(Part part) {
@@ -333,9 +329,10 @@ final class Commits {
         }
         if (isOpen(partOf(waits.tuple()))) {
             noteDropped(partOf(waits.tuple()));
-        } else {
+        }
+        if (outputs.at(point).isPresumed()) {
             open.values().stream()
-                    .filter(part -> mayHaveUncovered(part, point))
+                    .filter(part -> waitsAt(part, point))
                     .forEach(part -> noteDropped(part.commit.getNumber()));
         }
     }

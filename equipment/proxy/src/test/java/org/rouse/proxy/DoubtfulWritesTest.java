@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.DeviceOp;
+import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Verb;
 import org.rouse.messages.proto.WrittenOutputs;
@@ -154,6 +155,21 @@ class DoubtfulWritesTest {
         rig.pass(5_000);
 
         assertThat(rig.registers[SPEED]).isEqualTo(50);
+    }
+
+    @Test
+    void aStartInDoubtIsNotAppliedByALaterPartOfTheSameValue() {
+        long first = rig.prepare(put(SPEED, 80));
+        long second = rig.prepare(put(SPEED, 80));
+        dieAtTheWriteOf(() -> {
+            rig.commit(first);
+            rig.commit(second);
+            rig.pass(1_000);
+        });
+        rig.restart();
+
+        assertLeftStopped();
+        assertThat(rig.said).noneMatch(GatewayItem::hasApplied);
     }
 
     @Test

@@ -73,6 +73,28 @@ final class PlantClients {
                     .forEach(part -> plant.history.dropped.add(new PlantHistory.Part(
                             Protos.text(answer.getDecision().getTxn()), part.getDevice())));
         }
+        plant.history.commands.stream()
+                .filter(command -> !plant.history.appliedUs.containsKey(command.part()))
+                .map(PlantHistory.Command::txn)
+                .distinct()
+                .forEach(this::findDroppedPartsOf);
+    }
+
+    /** A rule's commit has no key. */
+    private void findDroppedPartsOf(String txn) {
+        Inspect.Builder timeline = Inspect.newBuilder()
+                .setView(Inspect.View.TIMELINE)
+                .setSearch(txn)
+                .setLimit(1);
+        ShardRequest request = ShardRequest.newBuilder().setInspect(timeline).build();
+        plant
+                .site
+                .await(plant.site.campus().request(PlantRoom.BUILDING, request))
+                .getInspection()
+                .getTimelinesList()
+                .stream()
+                .flatMap(row -> row.getDroppedList().stream())
+                .forEach(device -> plant.history.dropped.add(new PlantHistory.Part(txn, device)));
     }
 
     private void act() {
