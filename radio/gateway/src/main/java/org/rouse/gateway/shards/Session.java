@@ -371,6 +371,8 @@ public final class Session {
         heard(from);
         id = 0;
         serving = false;
+        // Only a batch could end the slow beat, and a standby that is heard so rarely never gets its cell back.
+        slowBeatUs = 0;
         cell.stoodBy(this);
     }
 
