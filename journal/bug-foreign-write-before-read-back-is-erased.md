@@ -6,6 +6,6 @@
 
 **Cause.** A slot that has another value at its read-back counts as the controller's version of the command.
 
-**Open.** A controller that limits a value reads back the same way, and its hold must still end. BACnet does not say who filled a slot.
+**A limit.** A controller that limits a value reads back the same way, and its hold must still end. BACnet does not say who filled a slot.
 
-**Test.** `FailedRequestsTest.aValueThatSomebodyWritesToAHoldsSlotBeforeItsReadBackOutlastsTheHold`, an expected failure.
+**Test.** `FailedRequestsTest.aValueThatSomebodyWritesToAHoldsSlotBeforeItsReadBackIsAnOverrideAndEndsWithTheHold`.

@@ -33,4 +33,4 @@ So once the home has been quiet for 3 s, a new reading of a locked sensor that a
 The firmware could hide it too. It kept at most 64 readings behind a lock, and then reported no more. Now the newest that it keeps gives way, and each is still reported. Older firmware raises `overflow` there.
 
 **Test.** `LateMessagesTest.aLockedSensorsNewReadingIsACriticalAlarmIfSomethingVitalReadsIt` and `SamplesTest.aSensorThatIsLockedForLongReportsEveryReadingAndPublishesNoneUntilItIsReleased`.
-The lock itself is the expected failure `LateMessagesTest.aSensorThatAPreparedBranchOnlyReadIsLetGoInThirtySecondsThoughItsHomeStaysAway`.
+`aSensorThatAPreparedBranchOnlyReadStaysLockedWithAnAlarmWhileItsHomeIsAway` has the lock itself. `rouse check` warns of each rule of another building that locks a sensor which a local `safety` rule reads (`FarLocksTest`).

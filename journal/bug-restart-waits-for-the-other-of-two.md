@@ -1,6 +1,6 @@
 # With two coordinators and one replica, a restarted building waits for the other coordinator
 
-**Open.** It breaks P86: while the catalog has no leader, restarts go on.
+**A limit.** It breaks P86: while the catalog has no leader, restarts go on.
 
 **Found by.** The author of the fix for lone-founder-wiped.
 
@@ -17,4 +17,4 @@ It had passed before the fixes around [lone-founder-wiped](bug-lone-founder-wipe
 Its disk and all its messages are the same in both, so it does the same in both. Gateways cannot decide it: they may lose everything, and a building need not have one. Nor can a note of a clean stop, since a copy has that too.
 So one promise must give, and waiting loses nothing. The node says whom it waits for. The building serves again when the other coordinator is back, is taken out of the cluster file, or after `--force-recovery`.
 
-**Test.** `CatalogOutageTest.aBuildingRestartsAmongTwo`, an expected failure.
+**Test.** `CatalogOutageTest.aBuildingThatRestartsAmongTwoWaitsForTheOtherCoordinatorAndSaysSo`.

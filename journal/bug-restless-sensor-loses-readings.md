@@ -12,4 +12,4 @@
 
 **Cost.** Such a sensor sends more frames, and listens for their answers, so it drains its battery faster. That was not measured. It needs new firmware.
 
-**Test.** `SeededTrendsTest.aSensorThatChangesFiveTimesASecondLosesNoReading`. At thirty a second it is an expected failure.
+**Test.** `SeededTrendsTest.aSensorThatChangesFiveTimesASecondLosesNoReading`. At thirty a second, another test demands the alarm and a gap in the trend.

@@ -13,8 +13,11 @@
 ## When both clocks stand still
 
 Each gateway keeps a lower bound on the leader's clock, and sends it with every batch. If that is ahead of the clock itself, the leader has stood still, and `SuspendDetector` now takes it so.
-Earlier votes are then asked for again, and a commit that was already proposed is reported as a `stale-vote`, with its true age.
+Earlier votes are then asked for again, and a commit that was already proposed is reported as a `stale-vote`.
 
-**Still open.** The leader reads its messages in order. If the last vote was sent just as the machine stopped, the commit is proposed before any message can show the standstill.
+**A limit.** The leader reads its messages in order. If the last vote was sent just as the machine stopped, the commit is proposed before any message can show the standstill.
 Up to that moment the leader sees the same clocks and messages as in a run with no suspension, in which it must commit. One more round trip before each decision would only move
-the moment, as with [a log that stalls](bug-slow-log-ages-a-vote.md). The report needs the gateway's later batches to be read before the entry commits. `LateDecisionTest` has the expected failure.
+the moment, as with [a log that stalls](bug-slow-log-ages-a-vote.md). 
+
+**It is told.** The report used to need the gateway's later batches to be read before the entry committed. The leader now keeps its last 2 s of commits, and judges them again when it learns of a standstill.
+Some of those may have come before it, and are reported needlessly. A gateway shows only how long a standstill was at least, so the age is [unknown](measured-time.md). `LateDecisionTest` has both orders.

@@ -10,12 +10,8 @@ the same from a power cut of all coordinators, during which their dates are put 
 
 The first guess, that the age omits a message's wait between two buildings, was wrong.
 
-**Fix.** Each entry has both clocks, so the log shows where the date jumped forward. A replica that has not seen the wait itself adds those jumps to it.
-It also reports every such commit, however short the dates make its wait, and the text says that the age goes by the date and may be more.
+**A first fix** added the dates' forward jumps to the wait. It could not see a date that was ahead from before the last snapshot or outage (seed 86000335).
 
-**Still open.** A date that was ahead from before the last snapshot or outage shows no jump. A snapshot could carry the jumps, but in an outage one cannot be told from the outage's length. To a replica that has restarted, an entry that waited 6 s under a date
-that was always 2 s ahead looks like one that waited 4 s. The commit is reported in both runs, and only the number can be too low.
+**Fix.** The date proves no duration, so [an age that no running clock has bounded is unknown](measured-time.md), and the answer and the record say so.
 
-**Cost.** After a date was rightly set forward, the age is too high by as much. No format changes.
-
-**Test.** `MisdatedVoteTest`, with an expected failure for dates that went ahead in an earlier outage.
+**Test.** `MisdatedVoteTest`.

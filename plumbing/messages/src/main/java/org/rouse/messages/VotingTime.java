@@ -12,6 +12,9 @@ public final class VotingTime {
     /** How old a sensor's vote may be when its commit is proposed. The promise of two seconds leaves the rest for the log. */
     public static final long OLDEST_VOTE_US = 1_900_000;
 
+    /** The age of a vote that no running clock has timed. It is the greatest, so that whoever compares ages takes the safe side. */
+    public static final int UNKNOWN_AGE_MS = Integer.MAX_VALUE;
+
     private static final double HOP_US = 2_200;
     private static final double LIKELY_FRAMES_A_VOTE = 1.45;
 

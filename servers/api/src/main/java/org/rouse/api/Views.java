@@ -12,6 +12,7 @@ import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.messages.AlarmIds;
 import org.rouse.messages.Protos;
+import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Answer;
@@ -90,6 +91,9 @@ final class Views {
         }
         if (decision.getVoteAgeMs() > 0) {
             json.writeNumberField("vote_age_ms", decision.getVoteAgeMs());
+        }
+        if (decision.getVoteAgeMs() == VotingTime.UNKNOWN_AGE_MS) {
+            json.writeBooleanField("vote_age_unknown", true);
         }
         time(json, "begun", decision.getBegunUs());
         time(json, "decided", decision.getProposedUs());

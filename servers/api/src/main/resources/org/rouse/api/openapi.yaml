@@ -1192,6 +1192,7 @@ components:
         bag: {type: string, nullable: true, description: The bag that is to blame.}
         detail: {type: string, nullable: true}
         vote_age_ms: {type: integer, description: "Only of a commit on sensors' votes: the age of the oldest when it was proposed. If the log let it pass 2,000, a key's answer has the age at the commit."}
+        vote_age_unknown: {type: boolean, description: "Only if no running clock timed the votes. vote_age_ms is then 2147483647."}
         may_be_repeat: {type: boolean, description: "Only if true. The rule committed, and its match cannot be told from the one before."}
         may_have_missed: {type: boolean, description: "Only if true. With the reason `missed`: nobody can tell whether there was a match."}
         latched_by: {type: array, items: {type: string}, description: "Only if latches stopped it: safety commits that it did not name, at most 32. To reset them, send the lines again under a new key, after a first line of resets and these ids, parted by commas."}

@@ -214,7 +214,10 @@ final class Follower {
                     .setToken(outbox.memberContext().failureDetector().ownToken()));
         }
         if (raft.term() == term) {
-            outbox.send(leader, Envelope.newBuilder().setProgress(progress.setDurableIndex(durableIndex)));
+            outbox.send(
+                    leader,
+                    Envelope.newBuilder()
+                            .setProgress(progress.setDurableIndex(durableIndex).setSentUs(reportedUs)));
         }
     }
 }

@@ -2,8 +2,10 @@ package org.rouse.replication;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.rouse.replication.proto.Append;
+import org.rouse.replication.proto.ClockBound;
 import org.rouse.replication.proto.Entry;
 import org.rouse.replication.proto.Envelope;
 import org.rouse.replication.proto.Gap;
@@ -56,6 +58,11 @@ final class FollowerProgress {
     private long durableIndex;
     private boolean rejoined;
     private boolean hurried;
+
+    /** When its last report was sent, by its own loop, and when that was read here. */
+    private OptionalLong reportSentUs = OptionalLong.empty();
+
+    private long reportReadUs;
 
     /** Numbers the present offer of a rest. Whatever wakes the feed voids it. */
     private int offer = 1;
@@ -121,6 +128,8 @@ final class FollowerProgress {
     void heard(Envelope message) {
         Progress progress = message.getProgress();
         heardUs = memberContext.nowUs();
+        reportSentUs = progress.hasSentUs() ? OptionalLong.of(progress.getSentUs()) : OptionalLong.empty();
+        reportReadUs = heardUs;
         rejoined = message.getRejoined();
         durableIndex = Math.min(progress.getDurableIndex(), raft.lastIndex());
         restToken = progress.getRest().getOffer() == offer ? progress.getRest().getToken() : 0;
@@ -259,6 +268,10 @@ final class FollowerProgress {
         return Append.newBuilder()
                 .setPrevious(lastSent)
                 .setCommitIndex(raft.commitIndex())
+                .setClock(
+                        reportSentUs.isPresent()
+                                ? raft.clockBounds().forReport(reportSentUs.getAsLong(), reportReadUs)
+                                : ClockBound.getDefaultInstance())
                 .setRewinds(rewinds);
     }
 

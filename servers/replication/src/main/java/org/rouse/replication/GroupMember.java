@@ -2,9 +2,11 @@ package org.rouse.replication;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
+import org.rouse.replication.proto.ClockBound;
 import org.rouse.replication.proto.Envelope;
 import org.rouse.replication.proto.Standing;
 import org.rouse.replication.store.FatalErrorHandler;
@@ -125,6 +127,28 @@ final class GroupMember implements Member {
     @Override
     public OptionalLong receivedByUs(long index, long term) {
         return roles.raft().receipts().madeByUs(index, term);
+    }
+
+    @Override
+    public void keepsTime(long term, long aheadUs) {
+        long nowUs = memberContext.nowUs();
+        roles.raft()
+                .clockBounds()
+                .note(ClockBound.newBuilder()
+                        .setTerm(Math.toIntExact(term))
+                        .setAskedUs(nowUs)
+                        .setMostUs(nowUs + aheadUs)
+                        .build());
+    }
+
+    @Override
+    public Optional<ClockReading> clockAtMost(long term) {
+        return roles.raft().clockBounds().of(term);
+    }
+
+    @Override
+    public boolean isClockMeasured(long term) {
+        return roles.raft().clockBounds().areGivenIn(term);
     }
 
     @Override

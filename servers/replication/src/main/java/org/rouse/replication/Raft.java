@@ -50,6 +50,7 @@ final class Raft {
     private final RaftState state;
     private final RaftLog log;
     private final Receipts receipts;
+    private final ClockBounds clockBounds = new ClockBounds();
     private @Nullable Snapshot snapshot;
     private long firstIndex;
     private @Nullable RaftGroupMembers membersSeen;
@@ -95,6 +96,10 @@ final class Raft {
         for (long index = commitIndex() + 1; index <= lastIndex(); index++) {
             takeUpMembers(index, entry(index));
         }
+    }
+
+    ClockBounds clockBounds() {
+        return clockBounds;
     }
 
     Receipts receipts() {

@@ -1,5 +1,6 @@
 package org.rouse.replication;
 
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,22 @@ public interface Replica {
     default OptionalLong snapshotMadeByUs() {
         return OptionalLong.empty();
     }
+
+    /** On the leader: the machine's clock in this term is so far ahead of the loop's. The other members get upper bounds on it. */
+    default void keepsTime(long term, long aheadUs) {}
+
+    /** At most what the machine's clock of that term showed at some time, if this member has measured that. */
+    default Optional<ClockReading> clockAtMost(long term) {
+        return Optional.empty();
+    }
+
+    /** Whether that term's leader lets its clock be measured. One of release 0.4.1 does not. */
+    default boolean isClockMeasured(long term) {
+        return false;
+    }
+
+    /** {@code atUs} is by this member's loop. */
+    record ClockReading(long atUs, long shownUs) {}
 
     /** The state that a group replicates. */
     interface Machine {

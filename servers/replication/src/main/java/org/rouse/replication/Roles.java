@@ -135,6 +135,7 @@ final class Roles {
             }
             case APPEND -> {
                 if (current) {
+                    raft.clockBounds().hear(term, message.getAppend());
                     raft.receipts().noteAges(message.getAppend());
                     follower(from, term).append(message.getAppend());
                     noteReceipt(message.getAppend());

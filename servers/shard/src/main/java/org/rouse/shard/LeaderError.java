@@ -6,6 +6,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.leading.StaleVotes;
 import org.rouse.shard.proto.Begun;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
@@ -21,6 +22,9 @@ import org.rouse.shard.proto.LogEntry;
  * @param spareId an id that the leader has given to nothing
  */
 record LeaderError(Alarm alarm, @Nullable Decided client, TxnId spareId, long steadyUs) {
+    /** The leader may have stopped before it saw its last entries committed, so it vouches for none. */
+    private static final int UNKNOWN_ENTRIES = Integer.MAX_VALUE;
+
     boolean isRepeated(CommittedState committedState) {
         return committedState.state().alarms().all().stream()
                 .anyMatch(open -> open.getText().equals(alarm.getText()));
@@ -31,6 +35,7 @@ record LeaderError(Alarm alarm, @Nullable Decided client, TxnId spareId, long st
                 .setFormat(committedState.clusterVersion())
                 .setSteadyUs(steadyUs)
                 .setWallUs(wallUs)
+                .setUncommitted(committedState.clusterVersion() >= StaleVotes.VERSION ? UNKNOWN_ENTRIES : 0)
                 .addFacts(Fact.newBuilder().setRaised(alarm.toBuilder().setSinceUs(wallUs)));
         if (client != null && committedState.keys().find(client.getDecision().getKey()) == null) {
             entry.addFacts(Fact.newBuilder().setDecided(aborted(client, committedState, wallUs)));

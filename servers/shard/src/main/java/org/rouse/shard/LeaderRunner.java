@@ -2,6 +2,7 @@ package org.rouse.shard;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ import org.rouse.shard.cells.Cells;
 import org.rouse.shard.clients.Replies;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.proto.PeerBatch;
+import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.proto.TookOver;
 import org.rouse.shard.recovery.RecoveryOrder;
 import org.slf4j.Logger;
@@ -82,6 +84,7 @@ final class LeaderRunner {
     void open(
             Supplier<ShardLeader> elected,
             TookOver.Builder tookOver,
+            List<StaleVote> unreported,
             Consumer<LeaderError> onLeaderError,
             BiConsumer<ShardLeader, RecoveryOrder> onRecovery) {
         in.execute(() -> {
@@ -89,6 +92,7 @@ final class LeaderRunner {
             leader = opened;
             opened.takeOver(
                     tookOver,
+                    unreported,
                     leaderError -> handBack(() -> onLeaderError.accept(leaderError)),
                     order -> loop.execute(() -> {
                         if (opened.equals(leader)) {

@@ -30,6 +30,7 @@ import org.rouse.shard.leading.Proposals;
 import org.rouse.shard.leading.Quarantine;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.StaleVote;
+import org.rouse.shard.proto.TookOver;
 import org.rouse.shard.recording.FactRecorder;
 import org.rouse.shard.recording.PointValues;
 import org.rouse.shard.recovery.RecoveryOrder;
@@ -66,6 +67,10 @@ public final class Shard implements Replica.Machine {
     private @Nullable LeaderError leaderError;
     /** What is left to do once it is applied. */
     private @Nullable Runnable resignation;
+
+    private long appliedTerm;
+    /** How far the steady clock is ahead of the loop's, while this member's own leader keeps it. */
+    private OptionalLong leadersOffsetUs = OptionalLong.empty();
 
     private boolean overridden;
     private volatile long drainedUntilUs = Long.MIN_VALUE;
@@ -236,13 +241,12 @@ public final class Shard implements Replica.Machine {
         overridden = false;
         Epoch before = committedState.state().epoch();
         LogEntry own = proposed.poll();
+        appliedTerm = term;
+        boundTheClock();
         committedState.apply(own != null ? own : CommittedState.parse(LogEntry.parser(), entry));
         host.applied(building, index, entry, committedState::contents);
-        if (replica != null && replica.isUnderWay(term)) {
-            committedState.clock().keepUp();
-        }
         if (replica != null) {
-            replica.receivedByUs(index, term).ifPresent(committedState.clock()::keepUpSince);
+            noteArrival(replica, replica.receivedByUs(index, term), replica.isUnderWay(term));
         }
         if (leadingTerm != 0) {
             host.beforeTelling();
@@ -274,13 +278,31 @@ public final class Shard implements Replica.Machine {
         overridden = false;
         committedState.restore(snapshot);
         if (replica != null) {
-            replica.snapshotMadeByUs().ifPresent(committedState.clock()::keepUpSince);
+            noteArrival(replica, replica.snapshotMadeByUs(), false);
+        }
+    }
+
+    private void boundTheClock() {
+        if (leadersOffsetUs.isPresent()) {
+            committedState
+                    .clock()
+                    .bound(new Replica.ClockReading(loop.nowUs(), loop.nowUs() + leadersOffsetUs.getAsLong()));
+        } else if (replica != null) {
+            replica.clockAtMost(appliedTerm).ifPresent(committedState.clock()::bound);
+        }
+    }
+
+    private void noteArrival(Replica member, OptionalLong madeByUs, boolean isLive) {
+        madeByUs.ifPresent(committedState.clock()::madeBy);
+        if ((isLive || madeByUs.isPresent()) && !member.isClockMeasured(appliedTerm)) {
+            committedState.clock().takeOnTrust();
         }
     }
 
     @Override
     public void startedLeading(long term) {
         leadingTerm = term;
+        boundTheClock();
         if (overridden) {
             propose(
                     RecoveryOrder.afterOverride(committedState.wallUs()),
@@ -290,10 +312,12 @@ public final class Shard implements Replica.Machine {
         }
         StateSnapshot committed = new StateSnapshot(committedState.state());
         long steadyOffsetUs = committedState.clock().nowUs() - loop.nowUs();
+        TookOver.Builder tookOver = committedState.clock().takeOver(committedState.clusterVersion());
+        leadersOffsetUs = OptionalLong.of(steadyOffsetUs);
+        requireNonNull(replica).keepsTime(term, steadyOffsetUs);
         Proposals.Proposer log = (entry, hurried) -> runner.handBack(() -> propose(term, entry, hurried));
         Loop own = runner.loop();
         List<StaleVote> unreported = committedState.unreportedVotes();
-        boolean isTimed = committedState.clock().hasKeptUp();
         OptionalLong slowFromUs = committedState.clock().slowFromUs();
         runner.open(
                 () -> new ShardLeader(
@@ -307,7 +331,8 @@ public final class Shard implements Replica.Machine {
                         own.nowUs() + steadyOffsetUs,
                         committedState,
                         random),
-                committedState.clock().takeOver(committedState.clusterVersion()),
+                tookOver,
+                unreported,
                 ending -> {
                     if (term == leadingTerm) {
                         leaderError = ending;
@@ -315,9 +340,6 @@ public final class Shard implements Replica.Machine {
                     }
                 },
                 (leader, order) -> recovery(leader, ShardRequest.getDefaultInstance(), order));
-        if (!unreported.isEmpty()) {
-            runner.tell(leader -> leader.reportInherited(unreported, isTimed));
-        }
         slowFromUs.ifPresent(fromUs -> runner.tell(leader -> leader.dateInherited(fromUs)));
     }
 
@@ -335,6 +357,7 @@ public final class Shard implements Replica.Machine {
             recovery = null;
         }
         leadingTerm = 0;
+        leadersOffsetUs = OptionalLong.empty();
         leaderError = null;
         resignation = null;
         proposed.clear();

@@ -1,16 +1,18 @@
 package org.rouse.shard;
 
 import java.util.OptionalLong;
-import org.rouse.messages.VotingTime;
 import org.rouse.platform.Loop;
+import org.rouse.replication.Replica;
 import org.rouse.shard.leading.SlowCommits;
+import org.rouse.shard.leading.StaleVotes;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.SnapshotHeader;
 import org.rouse.shard.proto.TookOver;
 
 /**
- * A replica's copy of its leader's steady clock, from which it goes on if it comes to lead. It is never ahead. It is behind by
- * an unknown time if the replica has it only from old entries, as after a power cut.
+ * A replica's copy of its leader's steady clock, from which it goes on if it comes to lead. Entries show how far on that clock is at least,
+ * and the copy goes by those, so it is never ahead. Round trips show how far on it is at most. The copy has kept up only while the two are
+ * close. Otherwise, as after a power cut or when entries lay unread, the time that it has lost is logged as an outage.
  */
 final class SteadyClock {
     /** Less than the least bound of a part, so no leader that wrote the last entry has found such a part overdue. */
@@ -19,18 +21,19 @@ final class SteadyClock {
     /** Coordinators' dates may differ by this and still be right. */
     private static final long DATES_AGREE_WITHIN_US = 1_000_000;
 
-    /** Less is drift, or the time that a change of leader loses. */
-    private static final long LEAST_JUMP_US = 100_000;
+    /** The most time that a change of leader may lose without logging an outage. */
+    private static final long MOST_LOST_US = 500_000;
 
     private final Loop loop;
+    /** How far the leader's clock is ahead of the loop's, at least. */
     private long offsetUs;
+    /** And at most. */
+    private OptionalLong mostOffsetUs = OptionalLong.empty();
+
     private boolean hasRun;
-    private boolean keptUp = true;
 
     private long lastEntryUs;
     private long lastEntryWallUs;
-    /** How far the entries' dates have jumped forward. They are ahead by that much, unless they were behind before. */
-    private long dateAheadUs;
     /** The time of the last entry that this replica saw committed soon after it was proposed. */
     private long promptEntryUs;
 
@@ -46,23 +49,22 @@ final class SteadyClock {
         return loop.nowUs() + offsetUs;
     }
 
+    /** The tighter of two bounds is kept, unless entries have since shown it wrong. A copy that has run ahead is set back. */
+    void bound(Replica.ClockReading most) {
+        long newUs = most.shownUs() - most.atUs();
+        long oldUs = mostOffsetUs.orElse(newUs);
+        mostOffsetUs = OptionalLong.of(oldUs < offsetUs ? newUs : Math.min(oldUs, newUs));
+    }
+
     /** An entry that was slow to commit sets nothing back, unless it is the first of a leader, whose clock may be behind. */
     void follow(LogEntry entry) {
         boolean isNewClock = false;
-        boolean isAfterOutage = false;
         for (int index = 0; index < entry.getFactsCount(); index++) {
             isNewClock |= entry.getFacts(index).hasTookOver();
-            isAfterOutage |= entry.getFacts(index).getTookOver().getAfterOutage();
-        }
-        long jumpUs = (entry.getWallUs() - lastEntryWallUs) - (entry.getSteadyUs() - lastEntryUs);
-        if (isAfterOutage) {
-            dateAheadUs = 0;
-        } else if (hasRun && Math.abs(jumpUs) >= LEAST_JUMP_US) {
-            dateAheadUs = Math.max(0, dateAheadUs + jumpUs);
         }
         long shownUs = entry.getSteadyUs() - loop.nowUs();
-        offsetUs = hasRun && !isNewClock ? Math.max(offsetUs, shownUs) : shownUs;
-        keptUp &= hasRun && !isNewClock;
+        long heldUs = Math.min(offsetUs, mostOffsetUs.orElse(offsetUs));
+        offsetUs = hasRun && !isNewClock ? Math.max(heldUs, shownUs) : shownUs;
         hasRun = true;
         lastEntryUs = entry.getSteadyUs();
         lastEntryWallUs = entry.getWallUs();
@@ -74,19 +76,23 @@ final class SteadyClock {
         }
     }
 
-    /**
-     * How long ago the entry may have been proposed. After a restart only the date can tell, and that proves no duration. So the wait then
-     * counts as too long for any vote, and includes the jumps that may have put the entry's date ahead.
-     */
-    long sinceUs(LogEntry entry) {
-        long byDateUs = loop.wallUs() - entry.getWallUs();
-        return Math.max(
-                nowUs() - entry.getSteadyUs(),
-                keptUp ? byDateUs : Math.max(byDateUs + dateAheadUs, VotingTime.OLDEST_VOTE_US));
+    /** The last entry had been made by this time of the loop's. So the wait for its commit, which may have outlasted its leader, is not lost. */
+    void madeBy(long madeUs) {
+        offsetUs = Math.max(offsetUs, lastEntryUs - madeUs);
     }
 
-    boolean hasKeptUp() {
-        return keptUp;
+    /** For a leader that is still at work, but whose clock cannot be measured. */
+    void takeOnTrust() {
+        mostOffsetUs = OptionalLong.of(offsetUs);
+    }
+
+    /** At most how long ago the entry was proposed, or {@link StaleVotes#UNKNOWN_US}. The date can add to that, but proves no duration. */
+    long sinceUs(LogEntry entry) {
+        if (mostOffsetUs.isEmpty() || mostOffsetUs.getAsLong() < offsetUs - MOST_LOST_US) {
+            return StaleVotes.UNKNOWN_US;
+        }
+        long latestUs = loop.nowUs() + Math.max(offsetUs, mostOffsetUs.getAsLong());
+        return Math.max(latestUs - entry.getSteadyUs(), loop.wallUs() - entry.getWallUs());
     }
 
     /** What was proposed from this time on may have waited for a majority, with no leader left to log how long. */
@@ -98,30 +104,24 @@ final class SteadyClock {
 
     void restore(SnapshotHeader header) {
         offsetUs = header.getSteadyUs() - loop.nowUs();
-        keptUp = false;
         hasRun = true;
         lastEntryUs = header.getSteadyUs();
         lastEntryWallUs = header.getWallUs();
         promptEntryUs = header.hasSlowFromSteadyUs() ? header.getSlowFromSteadyUs() : lastEntryUs;
     }
 
-    /** The last entry came from a leader that was still at work. */
-    void keepUp() {
-        keptUp = true;
-    }
-
-    /** The same, and it had come by this time of the loop's. So the wait for its commit, which may have outlasted its leader, is not lost. */
-    void keepUpSince(long receivedUs) {
-        offsetUs = Math.max(offsetUs, lastEntryUs - receivedUs);
-        keepUp();
-    }
-
     /** A new leader's first fact. */
     TookOver.Builder takeOver(int clusterVersion) {
-        TookOver.Builder fact = TookOver.newBuilder().setAfterOutage(!keptUp);
+        long lostUs = hasRun ? mostOffsetUs.orElse(Long.MAX_VALUE / 2) - offsetUs : 0;
+        TookOver.Builder fact = TookOver.newBuilder();
+        if (Math.abs(lostUs) <= MOST_LOST_US) {
+            return clusterVersion >= 6 ? fact.setMayHaveLostUs(Math.max(0, lostUs)) : fact;
+        }
         long missedUs = (loop.wallUs() - lastEntryWallUs) - (nowUs() - lastEntryUs);
-        return !keptUp && clusterVersion >= 5 && missedUs > -DATES_AGREE_WITHIN_US
-                ? fact.setOutageByDateUs(Math.max(0, missedUs)).setOutageAtSteadyUs(lastEntryUs)
-                : fact;
+        return clusterVersion >= 5 && missedUs > -DATES_AGREE_WITHIN_US
+                ? fact.setAfterOutage(true)
+                        .setOutageByDateUs(Math.max(0, missedUs))
+                        .setOutageAtSteadyUs(lastEntryUs)
+                : fact.setAfterOutage(true);
     }
 }

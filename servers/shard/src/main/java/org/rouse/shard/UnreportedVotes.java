@@ -3,6 +3,7 @@ package org.rouse.shard;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.rouse.shard.leading.StaleVotes;
+import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.StaleVote;
 
@@ -19,10 +20,18 @@ final class UnreportedVotes {
     /** The entry was proposed this long ago. */
     void follow(LogEntry entry, long agoUs) {
         entries++;
-        while (!late.isEmpty() && late.getFirst().entry < entries - entry.getUncommitted()) {
+        while (!late.isEmpty()
+                && isFromAWorkingLeader(entry)
+                && late.getFirst().entry < entries - entry.getUncommitted()) {
             late.removeFirst();
         }
-        StaleVotes.among(entry.getFactsList(), agoUs).forEach(vote -> late.add(new Late(entries, vote)));
+        StaleVotes.among(entry.getFactsList(), entry.getSteadyUs(), agoUs)
+                .forEach(vote -> late.add(new Late(entries, vote)));
+    }
+
+    /** A recovery's entry is made while no leader runs, so nobody has reported what came before it. */
+    private static boolean isFromAWorkingLeader(LogEntry entry) {
+        return entry.getFactsList().stream().noneMatch(Fact::hasMending);
     }
 
     List<StaleVote> all() {

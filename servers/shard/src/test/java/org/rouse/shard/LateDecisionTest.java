@@ -10,10 +10,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
+import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.Urgency;
 
 /** Time passes between a round's votes and its decision. */
 class LateDecisionTest {
@@ -106,16 +107,69 @@ class LateDecisionTest {
         assertThat(decision(suspendedBetweenTwoVotes(2_500)).getOutcome()).isNotEqualTo(COMMITTED);
     }
 
+    /** suspended-leader-commits-old-vote */
     @Test
-    @KnownBug(name = "suspended-leader-commits-old-vote", failsWith = "on a vote that is 3 s old")
-    void aVoteFromBeforeBothClocksStoodStillCommitsNothing() {
-        assertThat(decision(suspendedBetweenTwoVotes(0)).getOutcome())
-                .as("the outcome on a vote that is 3 s old")
-                .isNotEqualTo(COMMITTED);
+    void aCommitThatIsAnsweredBeforeAnythingShowsTheStandstillIsReportedAfterward() {
+        TestGateway gateway = campus.gateway("a");
+        gateway.sample("a/co2", 1500);
+        campus.pass(2_000);
+        gateway.mute.add("a/fan");
+        String lines = "put a/fan (\"v\", 1)\nrd a/co2 (\"v\", > 1000)";
+        List<ShardReply> reply = campus.submit("purge", lines, Urgency.SAFETY);
+        campus.pass(100);
+
+        campus.shardClock.suspendFor(3_000_000);
+        gateway.answerAllAtOnce();
+        gateway.holdUpFor(3_100);
+        campus.pass(3_090);
+        assertThat(decision(reply).getVoteAgeMs()).isBetween(1, 2_000);
+        campus.pass(500);
+
+        assertThat(campus.alarms("a")).containsOnlyOnce("stale-vote purge");
+        List<ShardReply> again = campus.submit("purge", lines, Urgency.SAFETY);
+        campus.pass(100);
+        assertThat(decision(again).getVoteAgeMs()).isEqualTo(VotingTime.UNKNOWN_AGE_MS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, false", "900, true"})
+    void aCommitThatWaitsInTheLogUntilItsEventHasExpiredIsReported(long stallMs, boolean isReported) {
+        campus.gateway("a").sample("a/reader", 7);
+        campus.pass(59_300);
+        campus.gateway("a").mute.add("a/lamp");
+        List<ShardReply> reply =
+                campus.submit("door", "get a/reader (\"v\", ?id)\nput a/lamp (\"v\", 1)", Urgency.SAFETY);
+        campus.pass(100);
+        campus.log("a").stalled = true;
+        campus.gateway("a").mute.clear();
+        campus.pass(stallMs);
+        campus.log("a").stalled = false;
+        campus.pass(100);
+
+        assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
+        assertThat(campus.alarms("a").contains("stale-vote door")).isEqualTo(isReported);
+    }
+
+    /** A new leader has no quick round trip yet by which to tell a slow way down from a slow way up. */
+    @Test
+    void anEventThatWasHeldUpOnItsWayToANewLeaderIsNotTakenAfterItsExpiry() {
+        TestGateway gateway = campus.gateway("a");
+        gateway.delayMs = 300;
+        campus.log("a").electAFollower();
+        campus.pass(2_000);
+        gateway.sample("a/reader", 7);
+        campus.pass(1_000);
+        gateway.delayMs = 0;
+        campus.pass(59_120);
+
+        List<ShardReply> reply = campus.submit("get a/reader (\"v\", _); put a/store (1)");
+        campus.pass(6_000);
+
+        assertThat(decision(reply).getOutcome()).isNotEqualTo(COMMITTED);
     }
 
     @Test
-    void aCommitThatIsProposedBeforeAnythingShowsTheStandstillTellsItsVotesTrueAge() {
+    void aCommitThatIsProposedBeforeAnythingShowsTheStandstillTellsThatItsVoteIsOld() {
         Decision commit = decision(suspendedBetweenTwoVotes(0));
 
         assertThat(commit.getOutcome()).isEqualTo(COMMITTED);

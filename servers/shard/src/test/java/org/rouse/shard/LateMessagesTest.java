@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
@@ -57,13 +56,14 @@ class LateMessagesTest {
         assertThat(decision(reply).getOutcome()).isEqualTo(COMMITTED);
     }
 
+    /** reader-in-doubt-blinds-a-sensor */
     @Test
-    @KnownBug(name = "reader-in-doubt-blinds-a-sensor", failsWith = "the sensor is still locked")
-    void aSensorThatAPreparedBranchOnlyReadIsLetGoInThirtySecondsThoughItsHomeStaysAway() {
+    void aSensorThatAPreparedBranchOnlyReadStaysLockedWithAnAlarmWhileItsHomeIsAway() {
         prepareAReaderAndGoQuiet();
         campus.pass(30_000);
 
-        assertThat(campus.gateway("a").told).as("the sensor is still locked").contains("release a/co2");
+        assertThat(campus.gateway("a").told).doesNotContain("release a/co2");
+        assertThat(campus.alarms("a")).contains("in-doubt a/co2");
     }
 
     @ParameterizedTest

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 import static org.rouse.shard.TestCampus.decision;
 
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.Mend;
+import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Urgency;
 
 /** A sensor's vote goes on aging while its commit is in the log. */
@@ -72,6 +76,26 @@ class SlowCommitTest {
         stalling.pass(100);
         assertThat(TestCampus.decision(again)).isEqualTo(TestCampus.decision(reply));
         assertThat(stalling.alarms("a")).containsOnlyOnce("stale-vote purge");
+    }
+
+    /** Soak seed 77310604: the order dismisses the leader, which would have reported the vote. */
+    @Test
+    void aVoteThatGrewStaleJustBeforeAPauseIsReported() {
+        TestCampus dated = new TestCampus(Instant.parse("2027-01-04T12:00:00Z").toEpochMilli() * 1_000);
+        dated.gateway("a").sample("a/co2", 11);
+        dated.gateway("a").mute.add("a/fan");
+        dated.pass(100);
+        dated.submit("purge", AIRING.replace("; ", "\n"), Urgency.SAFETY);
+        dated.pass(200);
+        dated.log("a").stalled = true;
+        dated.gateway("a").mute.clear();
+        dated.pass(3_000);
+        dated.ask("a", ShardRequest.newBuilder().setMend(Mend.newBuilder().setPause(Pause.getDefaultInstance())));
+        dated.pass(10);
+        dated.log("a").stalled = false;
+        dated.pass(500);
+
+        assertThat(dated.alarms("a")).contains("paused a").containsOnlyOnce("stale-vote purge");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.rouse.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,12 +21,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.TrendQuery;
 import org.rouse.messages.proto.TrendRow;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.replication.LogSizes;
@@ -84,6 +85,33 @@ class SeededTrendsTest {
                         .isNull();
             }
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aTrendOfBriefHoldsHasJustThoseThatActedThoughNodesFreeze(long seed, @TempDir Path folder) throws IOException {
+        Workshop shop = new Workshop(folder);
+        SplittableRandom random = new SplittableRandom(seed);
+        long sinceUs = shop.clock.wallUs();
+        for (int speed = 1; speed <= 40; speed++) {
+            var unused = shop.send("hold b1/fan (\"speed\", " + speed + ") for 100ms", Urgency.MANUAL);
+            shop.passMs(random.nextInt(120));
+            Target target = random.nextInt(4) == 0 ? Target.GATEWAY : Target.COORDINATOR;
+            String node = target == Target.GATEWAY ? "b1/gw" : requireNonNull(shop.campus.leaderOf("b1"));
+            shop.campus.fault(target, node, Action.PAUSE, true);
+            shop.passMs(random.nextInt(random.nextBoolean() ? 300 : 2_000));
+            shop.campus.fault(target, node, Action.PAUSE, false);
+            shop.pass(3);
+        }
+        shop.pass(20);
+
+        List<Value> shown = rows(shop, "b1/fan.speed", sinceUs).stream()
+                .filter(TrendRow::hasValue)
+                .map(row -> Protos.value(row.getValue()))
+                .toList();
+        assertThat(shown)
+                .hasSizeGreaterThan(20)
+                .hasSameElementsAs(history(shop, DeviceLine.Event.ACT, "b1/fan").values());
     }
 
     @ParameterizedTest
@@ -173,9 +201,9 @@ class SeededTrendsTest {
                 .containsAll(late);
     }
 
+    /** restless-sensor-loses-readings */
     @Test
-    @KnownBug(name = "restless-sensor-loses-readings", failsWith = "the trend once the allowance is spent")
-    void aSensorThatChangesThirtyTimesASecondLosesNoReading(@TempDir Path folder) throws IOException {
+    void aSensorThatChangesThirtyTimesASecondLosesReadingsWithAnAlarmAndAGap(@TempDir Path folder) throws IOException {
         Workshop shop = new Workshop(folder);
         long earlyUs = shop.clock.wallUs();
         List<Value> early = flutter(shop, 500, 50, 33);
@@ -189,9 +217,9 @@ class SeededTrendsTest {
         List<Value> late = flutter(shop, 600, 50, 33);
         shop.pass(120);
 
-        assertThat(readings(shop, lateUs))
-                .as("the trend once the allowance is spent")
-                .containsAll(late);
+        assertThat(late).anyMatch(not(readings(shop, lateUs)::contains));
+        assertThat(shop.alarms("b1")).anyMatch(alarm -> alarm.startsWith("overflow"));
+        assertThat(rows(shop, "b1/co2.ppm", lateUs)).anyMatch(row -> !row.hasValue());
     }
 
     private static List<Value> flutter(Workshop shop, int first, int count) {

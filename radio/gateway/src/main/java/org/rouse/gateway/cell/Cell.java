@@ -52,6 +52,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     private final Map<Integer, Peer> byAddress = new HashMap<>();
     private final Map<Long, Peer> byHardwareId = new HashMap<>();
     private final GatewayStalls stalls = new GatewayStalls();
+    private final UnreadFrames unread;
     private final PathEstimate.Usual usualPath = new PathEstimate.Usual();
     private final JoinTurns joinTurns = new JoinTurns(peers);
 
@@ -89,6 +90,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         this.air = new Air(loop, radio, link);
         this.ration = new FrameQuota(loop, () -> strain() > 0, air.strain()::isBehind);
         this.policy = policies.apply(air);
+        unread = new UnreadFrames(loop);
         heardUs = loop.nowUs();
         radio.listen(this);
     }
@@ -286,7 +288,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         } else if (!(stalls.dropsSamples(nowUs)
                 && received.items().stream().anyMatch(Uplink.Sample.class::isInstance))) {
             policy.heard(peer, received.items());
-            UplinkItems.take(peer, received, nowUs);
+            UplinkItems.take(peer, received, nowUs, unread.mayHaveWaitedMs());
         }
         policy.changed(peer);
     }

@@ -11,7 +11,7 @@ final class GatewayStalls {
     private static final long STALL_US = 1_500_000;
 
     /** The frames that queued have been read by then. */
-    private static final long DRAINS_US = 100_000;
+    static final long DRAINS_US = 100_000;
 
     /** A device repeats its samples within this. */
     private static final long REPEATS_US = 4_000_000;

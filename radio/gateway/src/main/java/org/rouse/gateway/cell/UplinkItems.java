@@ -17,7 +17,7 @@ final class UplinkItems {
 
     private UplinkItems() {}
 
-    static void take(Peer peer, GatewayLink.Received frame, long nowUs) {
+    static void take(Peer peer, GatewayLink.Received frame, long nowUs, int mayHaveWaitedMs) {
         boolean wasSilent = peer.retryBackoff().isSilent();
         peer.heardUs = nowUs;
         peer.retryBackoff().end();
@@ -31,7 +31,7 @@ final class UplinkItems {
         }
         for (Uplink item : frame.items()) {
             if (item instanceof Uplink.Sample sample) {
-                sample(peer, sample, nowUs);
+                sample(peer, sample, nowUs, mayHaveWaitedMs);
             } else if (item instanceof Uplink.Vote vote) {
                 vote(peer, vote, frame, nowUs);
             } else if (item instanceof Uplink.Applied applied) {
@@ -108,7 +108,7 @@ final class UplinkItems {
         }
     }
 
-    private static void sample(Peer peer, Uplink.Sample heard, long nowUs) {
+    private static void sample(Peer peer, Uplink.Sample heard, long nowUs, int mayHaveWaitedMs) {
         if (heard.number() <= peer.samples.logged()) {
             peer.loggedNews = true;
             return;
@@ -121,6 +121,7 @@ final class UplinkItems {
         if (sample.hasAgeMs()) {
             sample = sample.toBuilder()
                     .setAgeMs(sample.getAgeMs() + peer.path().crossingUs() / 1_000)
+                    .setUnsureMs(mayHaveWaitedMs)
                     .build();
         }
         if (peer.samples.keep(sample, nowUs)) {

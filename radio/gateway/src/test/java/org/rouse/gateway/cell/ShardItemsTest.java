@@ -55,7 +55,8 @@ class ShardItemsTest {
         UplinkItems.take(
                 peer,
                 new GatewayLink.Received(1, GatewayLink.VERSION, 1, 1, List.of(new Uplink.Over(1)), false, false),
-                100_000);
+                100_000,
+                0);
         enrol(1, 500_000);
         for (long number = 1; number <= 2; number++) {
             ShardItems.take(

@@ -327,8 +327,8 @@ final class CellSession {
             Link link, String gateway, FromGateway message, long cameUs, GatewayQuota ration, Cells.Listener listener) {
         long nowUs = context.steadyUs();
         TransitTime transitTime = transitTime(link.sending, message, cameUs).longerBy(nowUs - cameUs);
-        int doubtMs = doubtMs(link.sending, message, cameUs, transitTime);
-        sentByUs = nowUs - (transitTime.atLeastMs() + doubtMs) * 1_000;
+        int unsureMs = unsureMs(link.sending, message, cameUs, transitTime);
+        sentByUs = nowUs - (transitTime.atLeastMs() + TransitTime.doubtMs(unsureMs)) * 1_000;
         int epoch = link == main ? serving.issuedEpoch(spec) : 0;
         Session current = link.session;
         if (current == null || current.epoch != epoch || !continues(current, gateway, message)) {
@@ -359,7 +359,8 @@ final class CellSession {
             } else if (device != null && (!item.hasSample() || ration.allowsSample(nowUs))) {
                 GatewayItem meant = isForThisLeader(link.sending, message) ? item : withoutVerdict(item);
                 if (meant != null) {
-                    listener.heard(device, TransitTime.withDoubt(transitTime.aged(meant), doubtMs));
+                    listener.heard(
+                            device, TransitTime.withDoubt(transitTime.aged(meant), unsureMs, context.clusterVersion()));
                 }
             }
         }
@@ -440,17 +441,19 @@ final class CellSession {
         if (of == null || message.getSession() != of.id || !message.hasLeaderUs()) {
             return TransitTime.UNKNOWN;
         }
-        context.suspendDetector().hear(of.witness, message.getLeaderUs() - cameUs);
+        if (context.suspendDetector().hear(of.witness, message.getLeaderUs() - cameUs)) {
+            context.recentVotes().stoodStill();
+        }
         long roundTripUs = Math.max(0, cameUs - Math.max(message.getLeaderUs(), of.rosterSentUs));
         return of.roundTrips.add(roundTripUs, context.steadyUs());
     }
 
     /** By how much the batch's samples may be dated too late. One of an earlier session was sent to this node too, and echoes its clock. */
-    private int doubtMs(@Nullable Session of, FromGateway message, long cameUs, TransitTime transitTime) {
+    private int unsureMs(@Nullable Session of, FromGateway message, long cameUs, TransitTime transitTime) {
         if (!message.hasLeaderUs() || context.clusterVersion() < 4) {
             return 0;
         }
-        return TransitTime.doubtMs(
+        return TransitTime.bounded(
                 isForThisLeader(of, message)
                         ? transitTime.atMostMs() - transitTime.atLeastMs()
                         : (cameUs - message.getLeaderUs()) / 1_000);

@@ -21,18 +21,30 @@ record TransitTime(long atMostMs, long atLeastMs) {
     /** No connection outlasts such a delay. */
     private static final long LONGEST_MS = 3_600_000;
 
-    /** A delay that a batch may or may not have had, as its samples tell of it. */
-    static int doubtMs(long unsureMs) {
-        return unsureMs <= USUAL_ERROR_MS ? 0 : (int) Math.min(unsureMs, LONGEST_MS);
+    /** The item with the delay that its batch may or may not have had. Rules go by none that the gateway has claimed. */
+    static GatewayItem withDoubt(GatewayItem item, int unsureMs, int clusterVersion) {
+        if (!item.hasSample()) {
+            return item;
+        }
+        return item.toBuilder()
+                .setSample(item.getSample().toBuilder()
+                        .setMayBeOlderMs(doubtMs(unsureMs))
+                        .setUnsureMs(
+                                clusterVersion >= 6
+                                        ? bounded(unsureMs
+                                                + Integer.toUnsignedLong(
+                                                        item.getSample().getUnsureMs()))
+                                        : 0))
+                .build();
     }
 
-    /** The item with its batch's doubt, in place of any that the gateway has claimed. */
-    static GatewayItem withDoubt(GatewayItem item, int doubtMs) {
-        return !item.hasSample() || item.getSample().getMayBeOlderMs() == doubtMs
-                ? item
-                : item.toBuilder()
-                        .setSample(item.getSample().toBuilder().setMayBeOlderMs(doubtMs))
-                        .build();
+    /** What rules must allow for. */
+    static int doubtMs(int unsureMs) {
+        return unsureMs <= USUAL_ERROR_MS ? 0 : unsureMs;
+    }
+
+    static int bounded(long unsureMs) {
+        return (int) Math.max(0, Math.min(unsureMs, LONGEST_MS));
     }
 
     /** With a wait in the leader's own queues, which no round trip can tell from a slow way to the gateway. */

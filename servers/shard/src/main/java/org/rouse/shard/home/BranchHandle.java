@@ -2,6 +2,7 @@ package org.rouse.shard.home;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.Line;
@@ -84,9 +85,19 @@ final class BranchHandle {
                 + home.context.suspendDetector().lostSinceUs(requestedUs);
     }
 
-    /** Whether an event that the branch reads may have expired by now. Its shard would say so, but may not be heard in time. */
+    /** Whether an event that the branch reads may have expired by the time of its commit. Its shard would say so, but may not be heard in time. */
     boolean mayHaveAnExpiredEvent() {
-        return progress.hasEventsLastUs() && answerAgeUs() >= progress.getEventsLastUs();
+        long committedUs = home.context.steadyUs()
+                + home.context.log().commitUs().orElse(0)
+                + home.context.suspendDetector().lostSinceUs(requestedUs);
+        return eventsLastUntilUs().orElse(Long.MAX_VALUE) <= committedUs;
+    }
+
+    /** The steady time until which all events that the branch reads surely last, if any can expire. */
+    OptionalLong eventsLastUntilUs() {
+        return progress.hasEventsLastUs()
+                ? OptionalLong.of(home.context.steadyUs() - answerAgeUs() + progress.getEventsLastUs())
+                : OptionalLong.empty();
     }
 
     /** The greatest age that the last answer can have. The request arrived after it left, so this needs no two clocks to agree. */

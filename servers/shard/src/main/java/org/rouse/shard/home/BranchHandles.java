@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
@@ -71,6 +72,12 @@ final class BranchHandles {
             }
         }
         return null;
+    }
+
+    OptionalLong eventsLastUntilUs() {
+        return all().stream()
+                .flatMapToLong(share -> share.eventsLastUntilUs().stream())
+                .min();
     }
 
     /** The age of the oldest vote of a sensor, rounded up. Zero if none has voted. */

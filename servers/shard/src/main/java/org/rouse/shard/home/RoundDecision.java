@@ -9,6 +9,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.participant.Bindings;
+import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.WatchedWrite;
 import org.rouse.shard.state.SpreadCommits;
 
@@ -55,10 +56,15 @@ final class RoundDecision {
         if (!script.far().puts().isEmpty() && !addFarPuts(ops)) {
             return;
         }
+        Decided.Builder owed =
+                home.deliveries.owedBy(transaction.id, transaction.work.owner(), shares.all(), watched).toBuilder();
+        if (home.context.clusterVersion() >= 6) {
+            shares.eventsLastUntilUs().ifPresent(owed::setEventsLastUntilUs);
+        }
         transaction.commit(
                 script.inLineOrder(ops),
                 shares.voteAgeMs(),
-                home.deliveries.owedBy(transaction.id, transaction.work.owner(), shares.all(), watched),
+                owed.build(),
                 script.sent().isEmpty() ? Map.of() : Bindings.read(values.bound()));
     }
 

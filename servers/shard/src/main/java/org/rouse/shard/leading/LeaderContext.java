@@ -37,6 +37,7 @@ public final class LeaderContext {
     private final BatteryAdmission batteryAdmission;
     private final LeaderLag leaderLag;
     private final SuspendDetector suspendDetector;
+    private final RecentVotes recentVotes = new RecentVotes(this);
     private final Quarantine quarantine = new Quarantine(this);
     private final DutyGuard duties;
     private final Ticker ticker;
@@ -183,6 +184,10 @@ public final class LeaderContext {
 
     public LeaderLag leaderLag() {
         return leaderLag;
+    }
+
+    public RecentVotes recentVotes() {
+        return recentVotes;
     }
 
     public SuspendDetector suspendDetector() {

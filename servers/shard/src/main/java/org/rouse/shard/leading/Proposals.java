@@ -225,9 +225,7 @@ public final class Proposals {
         if (lagUs() >= SlowCommits.SLOW_US) {
             SlowCommits.dateOwn(context, batch.entry.getFactsList());
         }
-        long waitedUs = lagUs() + context.suspendDetector().lostSinceUs(batch.entry.getSteadyUs() - 1);
-        justStale = StaleVotes.among(batch.entry.getFactsList(), waitedUs);
-        StaleVotes.report(context, justStale);
+        justStale = context.recentVotes().committed(batch.entry.getFactsList(), batch.entry.getSteadyUs());
         for (int index = 0; index < batch.waiting.size(); index++) {
             batch.waiting.get(index).run();
         }

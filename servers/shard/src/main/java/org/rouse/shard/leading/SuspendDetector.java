@@ -16,7 +16,7 @@ public final class SuspendDetector {
     private static final long LONGEST_US = 10_000_000;
 
     /** What waited for the machine meanwhile has been read by then. */
-    private static final long BACKLOG_US = 2_000_000;
+    static final long BACKLOG_US = 2_000_000;
 
     /** A gateway's copy of the clock is made to fall behind by one part in so many. */
     private static final long DRIFT = 1_000;
@@ -98,8 +98,8 @@ public final class SuspendDetector {
         return lostSinceUs(steadyUs.getAsLong() - BACKLOG_US);
     }
 
-    /** By a gateway's own clock, the steady clock should show at least so much more than it does. Several may tell of one standstill. */
-    public void hear(Witness gateway, long aheadByUs) {
+    /** By a gateway's own clock, the steady clock should show at least so much more than it does. Several may tell of one standstill. True if this is news of one. */
+    public boolean hear(Witness gateway, long aheadByUs) {
         long nowUs = steadyUs.getAsLong();
         if (gateway.claimedUs < ranUntilUs - BACKLOG_US) {
             gateway.isRefuted |= gateway.claimedUs > ranFromUs + BACKLOG_US;
@@ -108,7 +108,7 @@ public final class SuspendDetector {
         gateway.isRefuted &= nowUs - gateway.calmSinceUs < FORGIVEN_US;
         long gainUs = gateway.gainUs(aheadByUs, nowUs);
         if (gateway.isRefuted) {
-            return;
+            return false;
         }
         if (gainUs > 0) {
             gateway.claimedUs = gateway.claimedUs == NEVER_US ? nowUs : gateway.claimedUs;
@@ -120,6 +120,7 @@ public final class SuspendDetector {
             ranFromUs = gateway.calmSinceUs;
             ranUntilUs = nowUs;
         }
+        return gainUs > 0;
     }
 
     public void look() {

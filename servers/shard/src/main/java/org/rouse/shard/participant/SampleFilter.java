@@ -25,6 +25,7 @@ final class SampleFilter {
         Sample.Builder sample = Sample.newBuilder()
                 .setMayBeOlderMs(heard.getMayBeOlderMs())
                 .setMadeEarlierMs(clusterVersion >= 6 ? heard.getMadeEarlierMs() : 0)
+                .setUnsureMs(heard.getUnsureMs())
                 .setNumber(heard.getNumber())
                 .setKindValue(heard.getKindValue())
                 .setPoint(heard.getPoint())

@@ -213,7 +213,8 @@ final class DeviceFacts {
         } else if (point.getRole() == PointSpec.Role.EVENT) {
             state.shardBags.add(name, entry);
             if (point.getExpiresMs() > 0) {
-                device.expiries.put(entry.id(), device.sampledUs + point.getExpiresMs() * 1000);
+                device.expiries.put(
+                        entry.id(), device.sampledUs + (point.getExpiresMs() - sample.getUnsureMs()) * 1000);
             }
         }
     }

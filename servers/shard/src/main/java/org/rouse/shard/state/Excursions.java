@@ -46,7 +46,11 @@ public final class Excursions {
     private final ArrayDeque<Excursion> over = new ArrayDeque<>();
 
     /** @param isDated false if it may be much newer than {@code takenUs}, so that it starts no delay */
-    private record Reading(Value value, long takenUs, long earlierUs, boolean isDated) {}
+    private record Reading(Value value, long takenUs, long earlierUs, int unsureMs, boolean isDated) {
+        boolean mayPrecede(long atUs) {
+            return unsureMs > 0 && takenUs - unsureMs * 1_000L < atUs;
+        }
+    }
 
     /** Those that are over come first, and must be raised in this order. */
     public List<Excursion> all() {
@@ -70,11 +74,11 @@ public final class Excursions {
         switch (fact.getKindCase()) {
             case SAMPLED -> {
                 countOutages(state, fact.getSampled());
-                review(state, fact.getSampled().getDevice(), earlierUs(fact.getSampled()), listener);
+                review(state, fact.getSampled().getDevice(), fact.getSampled(), listener);
             }
             case HEARD_IN_PAUSE ->
                 fact.getHeardInPause().getForLimitsList().forEach(heard -> hear(state, heard, listener));
-            case RECALLED -> review(state, fact.getRecalled(), 0, listener);
+            case RECALLED -> review(state, fact.getRecalled(), Sampled.getDefaultInstance(), listener);
             case INSTALLED, MENDING -> reviewAll(state, listener);
             case RAISED -> raised(fact.getRaised());
             default -> {}
@@ -124,7 +128,7 @@ public final class Excursions {
             open.keySet().removeIf(key -> !names.contains(key.subject()));
             state.alarms.end(
                     alarm -> alarm.getKind().equals(ALARM_KIND) && !names.contains(alarm.getSubject()), listener);
-            limits.forEach(limit -> review(state, limit, 0, listener));
+            limits.forEach(limit -> review(state, limit, Sampled.getDefaultInstance(), listener));
         }
     }
 
@@ -133,13 +137,13 @@ public final class Excursions {
         return 1_000 * Integer.toUnsignedLong(sampled.getSample().getMadeEarlierMs());
     }
 
-    private void review(ShardState state, String device, long earlierUs, ShardState.Listener listener) {
+    private void review(ShardState state, String device, Sampled newest, ShardState.Listener listener) {
         if (state.plan.source().getLimitsCount() > 0) {
-            state.plan.limitsOn(device).forEach(limit -> review(state, limit, earlierUs, listener));
+            state.plan.limitsOn(device).forEach(limit -> review(state, limit, newest, listener));
         }
     }
 
-    private void review(ShardState state, LimitSpec limit, long earlierUs, ShardState.Listener listener) {
+    private void review(ShardState state, LimitSpec limit, Sampled newest, ShardState.Listener listener) {
         Entry entry = state.shardBags.pointEntry(limit.getDevice(), limit.getPoint());
         if (entry == null) {
             return;
@@ -150,7 +154,12 @@ public final class Excursions {
             judge(
                     state,
                     limit,
-                    new Reading(entry.tuple().get(1), device.sampledUs - earlierUs, earlierUs, isDated),
+                    new Reading(
+                            entry.tuple().get(1),
+                            device.sampledUs - earlierUs(newest),
+                            earlierUs(newest),
+                            newest.getSample().getUnsureMs(),
+                            isDated),
                     listener);
         }
     }
@@ -160,7 +169,11 @@ public final class Excursions {
         Sample sample = heard.getSample();
         DeviceSpec device = requireNonNull(state.plan.devices().get(heard.getDevice()));
         Reading reading = new Reading(
-                Protos.value(sample.getValue()), heard.getTakenSteadyUs() - earlierUs(heard), earlierUs(heard), true);
+                Protos.value(sample.getValue()),
+                heard.getTakenSteadyUs() - earlierUs(heard),
+                earlierUs(heard),
+                sample.getUnsureMs(),
+                true);
         state.plan.limitsOn(heard.getDevice()).stream()
                 .filter(limit -> sample.getPoint() < device.getPointsCount()
                         && limit.getPoint()
@@ -217,7 +230,14 @@ public final class Excursions {
         } else if (known != null && (reading.takenUs >= known.getDueSteadyUs() || limit.getDelayMs() == 0)) {
             if (side.isNormal(limit, reading.value)) {
                 open.remove(key);
-                over.add(known.toBuilder().setOver(true).build());
+                boolean mayBeBrief = limit.getDelayMs() > 0 && reading.mayPrecede(known.getDueSteadyUs());
+                over.add(known.toBuilder()
+                        .setOver(true)
+                        .setText(known.getText()
+                                + (mayBeBrief
+                                        ? ", maybe for less than its delay, since the next reading was held up"
+                                        : ""))
+                        .build());
             }
         } else if (breach == null) {
             open.remove(key);

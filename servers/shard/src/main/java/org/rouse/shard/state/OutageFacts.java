@@ -14,6 +14,9 @@ final class OutageFacts {
 
     static void follow(ShardState state, TookOver tookOver) {
         DeviceFacts.noteOutage(state, tookOver);
+        if (tookOver.getMayHaveLostUs() > 0) {
+            DeviceFacts.ageEvents(state, Age.exactly(tookOver.getMayHaveLostUs()));
+        }
         if (!tookOver.getAfterOutage()) {
             return;
         }

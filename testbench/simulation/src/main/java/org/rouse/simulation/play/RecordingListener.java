@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.NodeListener;
 import org.rouse.messages.Protos;
+import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
@@ -91,8 +92,11 @@ public final class RecordingListener implements NodeListener {
 
     @Override
     public void staleVote(StaleVote stale) {
+        boolean isKnown = stale.getAgeMs() < VotingTime.UNKNOWN_AGE_MS;
         recorder.write(new RecordLine.StaleVote(
-                Protos.text(stale.getTxn()), stale.getAgeMs() * 1000, stale.getWaitedMs() * 1000));
+                Protos.text(stale.getTxn()),
+                isKnown ? stale.getAgeMs() * 1000 : Long.MAX_VALUE / 4,
+                isKnown ? stale.getWaitedMs() * 1000 : Long.MAX_VALUE / 4));
     }
 
     @Override

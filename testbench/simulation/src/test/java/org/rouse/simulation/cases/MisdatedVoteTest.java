@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.FaultLine;
 import org.rouse.record.RecordLine;
 import org.rouse.verification.checks.Votes;
@@ -27,8 +26,8 @@ class MisdatedVoteTest {
         assertThat(untoldAgesMs(folder, 2)).as("the age that went untold").allMatch(untoldMs -> untoldMs < ROUNDING_MS);
     }
 
+    /** vote-age-told-too-low, and soak seed 86000335. */
     @Test
-    @KnownBug(name = "vote-age-told-too-low", failsWith = "the age that went untold")
     void aStaleVoteIsReportedWithItsWholeAgeThoughTheDatesWentAheadInAnEarlierOutage(@TempDir Path folder) {
         assertThat(untoldAgesMs(folder, 2, "at: 500ms, do: kill, target: coordinators, for: 499ms"))
                 .as("the age that went untold")

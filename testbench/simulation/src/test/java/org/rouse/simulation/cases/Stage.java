@@ -172,6 +172,12 @@ final class Stage {
         return this;
     }
 
+    /** Rows of alarms.csv, with its heading. */
+    Stage alarms(String table) {
+        write("site/alarms.csv", table);
+        return this;
+    }
+
     Stage rules(String text) {
         rules.append(text).append('\n');
         return this;
