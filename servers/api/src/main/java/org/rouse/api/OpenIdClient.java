@@ -47,6 +47,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.text.ParseException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -62,6 +63,9 @@ import org.rouse.coordinator.TokenGrant;
  */
 final class OpenIdClient {
     private static final int TIMEOUT_MS = 3_000;
+
+    /** The time for a provider's own pages after the password, such as one for consent. */
+    private static final int FRESH_S = 300;
 
     private final SignInSettings settings;
     private final ClientID client;
@@ -85,6 +89,7 @@ final class OpenIdClient {
                     .nonce(nonce(verifier))
                     .codeChallenge(verifier, CodeChallengeMethod.S256)
                     .prompt(new Prompt(Prompt.Type.LOGIN))
+                    .maxAge(FRESH_S)
                     .build()
                     .toURI();
         } catch (IOException | GeneralException failure) {
@@ -108,6 +113,7 @@ final class OpenIdClient {
                                     new ImmutableJWKSet<>(JWKSet.parse(keys.getBodyAsJSONObject()))),
                             null)
                     .validate(tokens.getIDToken(), nonce(verifier));
+            requireFresh(identity);
             Map<String, Object> claims = new HashMap<>(identity.toJSONObject());
             if (provider.getUserInfoEndpointURI() != null && !PersonClaims.areWhole(claims, settings)) {
                 userInfo(provider, tokens, identity).toJSONObject().forEach(claims::putIfAbsent);
@@ -117,6 +123,24 @@ final class OpenIdClient {
             throw new Rejection(Kind.FORBIDDEN, "the provider's ID token is refused: " + forged.getMessage());
         } catch (IOException | GeneralException | ParseException failure) {
             throw unreachable(failure);
+        }
+    }
+
+    /** A provider may ignore the prompt. Asked for a {@code max_age}, it must say when it last asked who is there. Both times are its own. */
+    private static void requireFresh(IDTokenClaimsSet identity) {
+        if (identity.getAuthenticationTime() == null) {
+            throw new Rejection(
+                    Kind.FORBIDDEN,
+                    "the provider's ID token has no auth_time, so nothing shows that it asked who is there; set the provider to send that claim");
+        }
+        Duration age = Duration.between(
+                identity.getAuthenticationTime().toInstant(),
+                identity.getIssueTime().toInstant());
+        if (age.toSeconds() > FRESH_S) {
+            throw new Rejection(
+                    Kind.FORBIDDEN,
+                    "the provider has used a sign-in of " + age.toMinutes()
+                            + " minutes ago without asking who is there; sign out at the provider, and start again");
         }
     }
 
