@@ -50,7 +50,7 @@ async function nowMs(memory) {
 
 export const audit = {
   title: () => 'Audit',
-  hint: 'A whole name: zone, device, rule or person',
+  hint: 'A whole name: zone, device, point, rule or person',
   everyMs: 5000,
   async render(view) {
     const {search, params, cursors, address, memory} = view;

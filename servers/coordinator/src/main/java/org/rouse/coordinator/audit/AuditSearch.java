@@ -95,6 +95,11 @@ public final class AuditSearch {
                 || decision.getOpsList().stream().anyMatch(op -> zones.covers(op.getBag()));
     }
 
+    /** The subject is a device, or a limit or rule that is named after one. */
+    private static boolean isAboutItsDevice(String subject, String point) {
+        return NameFilter.isAPointOf(subject.substring(subject.indexOf(':') + 1), point);
+    }
+
     private static boolean isWanted(AuditRecord record, AuditQuery query) {
         String name = query.getName();
         if (!query.getKind().isEmpty() && !query.getKind().equals(kind(record))) {
@@ -106,6 +111,7 @@ public final class AuditSearch {
                 || switch (record.getKindCase()) {
                     case ACTION ->
                         ActionLog.concerns(record.getAction(), name)
+                                || isAboutItsDevice(record.getAction().getSubject(), name)
                                 || Stream.of(",", ":")
                                         .anyMatch(end ->
                                                 record.getAction().getDetail().startsWith("alarm " + name + end));
@@ -113,6 +119,7 @@ public final class AuditSearch {
                     case ALARM ->
                         name.equals(alarm.getKind())
                                 || ActionLog.isAbout(alarm.getSubject(), name)
+                                || isAboutItsDevice(alarm.getSubject(), name)
                                 || name.equals(record.getBuilding() + ":" + AlarmIds.text(alarm));
                     case KIND_NOT_SET -> false;
                 };
