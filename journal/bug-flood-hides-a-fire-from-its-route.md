@@ -10,4 +10,7 @@
 
 **Cost.** While the list is full, each alarm that finds no room calls the routes of all rules again. In an independent test, eight refused badges called the fire desk eight times.
 
+**Second fix.** That cost was a bug: a full alarm list called every route. From cluster version 6 each rule and device has its own extra alarm, which takes its own route. The site bounds their number.
+Clients share one. `AlarmNamesTest.aFullListCallsOnlyTheRouteOfTheRuleThatFoundNoRoom` shows it.
+
 **Tests.** The case of this name, and `AlarmCauseTest.aFloodOfAlarmsKeepsNoRulesRouteFromBeingCalled`.

@@ -7,8 +7,6 @@ from rig.lab import Lab, tables
 TEST = '("zone", ?zone != 0)' if CONTROL else '("zone", ?zone < 100)' if variant("threshold") else '("zone", ?zone > 0)'
 lab = Lab(tables("h/panel,h/gw,1,yes,yes\n", "h/panel,zone,sensor,number,1\n",
                  f'rule leak; when; rd h/panel {TEST}; do; alarm "leak in zone", ?zone; end\n'))
-if "whether another ?zone is another alarm" in lab.run("check", "site"):
-    verdict(lab.code == 2 and not CONTROL, "a site is refused only if it leaves that unclear", f"the exit code {lab.code}")
 lab.start()
 lab.devices("h/panel")
 lab.must("alarms", "--acknowledge", "h:%s" % until("the alarm", lambda: lab.alarms("zone 1"))[0]["id"])

@@ -4,7 +4,7 @@ from rig.case import CONTROL, until, verdict
 from rig.lab import Lab, tables
 
 lab = Lab(tables("h/probe,h/gw,1,yes,yes\n", "h/probe,temp,sensor,number,9\n",
-                 'rule warm; when; rd h/probe ("temp", ?temp > 8); do; alarm "the cupboard reads", ?temp; end\n'))
+                 'rule warm; when; rd h/probe ("temp", ?temp > 8); do; alarm "the cupboard reads", measured ?temp; end\n'))
 active = lambda: [alarm for alarm in lab.alarms("cupboard") if alarm["active"]]
 lab.start()
 lab.devices("h/probe")

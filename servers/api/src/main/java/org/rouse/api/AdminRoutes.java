@@ -61,6 +61,10 @@ final class AdminRoutes {
                             json.writeStringField("at", version.at().toString());
                             json.writeStringField("who", version.who());
                             json.writeStringField("why", version.why());
+                            Long rollbackTo = version.rollbackTo();
+                            if (rollbackTo != null) {
+                                json.writeNumberField("rollback_to", rollbackTo);
+                            }
                         })));
     }
 
@@ -235,10 +239,10 @@ final class AdminRoutes {
         if (earlier != 0 && fields.has("files")) {
             throw Rejection.invalid("give files or files_of, not both");
         }
-        CompletableFuture<SiteFiles> files = earlier == 0
-                ? CompletableFuture.completedFuture(SiteFiles.of(fields.texts("files")))
-                : coordinator.source(earlier);
-        return files.thenCompose(site -> coordinator.apply(site, token.name(), why, base, List.of(), editWaivers));
+        return earlier == 0
+                ? coordinator.apply(
+                        SiteFiles.of(fields.texts("files")), token.name(), why, base, List.of(), editWaivers)
+                : coordinator.rollBack(earlier, token.name(), why, base, editWaivers);
     }
 
     private void requireCurrentCopy() {

@@ -84,6 +84,7 @@ final class BackupFiles {
         if (request.getHeader(HttpHeaders.CONTENT_LENGTH) == null) {
             throw Rejection.invalid("a backup needs a Content-Length");
         }
+        boolean allowsStagesAtOnce = "true".equals(request.getHeader("Rouse-Stages-At-Once"));
         call.admitBody(MOST_BYTES);
         long sentBytes =
                 Long.parseLong(request.getHeader(HttpHeaders.CONTENT_LENGTH).trim());
@@ -114,7 +115,13 @@ final class BackupFiles {
                     status.coordinators()
                             .forEach(other -> checkAgreement(
                                     other.name(), aheadOfClient.plus(coordinator.clockAhead(other.name()))));
+                    if (!allowsStagesAtOnce) {
+                        whole.requireStagesInOrder();
+                    }
                     lacks.addAll(Backups.lacks(backup));
+                    if (whole.lacksWaitingStages()) {
+                        lacks.add("the order of stages that waited after then");
+                    }
                     return backups.restore(
                             backup, () -> CompletableFuture.supplyAsync(pages::next), token.name(), wallUs());
                 })

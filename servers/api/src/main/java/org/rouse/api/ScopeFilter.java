@@ -168,7 +168,13 @@ final class ScopeFilter {
     }
 
     ShardStatus status(String building, ShardStatus status) {
-        ShardStatus.Builder shown = status.toBuilder().clearAlarms().clearShelvings();
+        ShardStatus.Builder shown =
+                status.toBuilder().clearAlarms().clearShelvings().clearBlockedRules();
+        status.getBlockedRulesList().stream()
+                .filter(blocked -> isAbout(scope, building, blocked.getRule(), blocked.getCause()))
+                .forEach(blocked -> shown.addBlockedRules(blocked.toBuilder()
+                        .setRule(masked(blocked.getRule()))
+                        .setCause(maskedWithValues(blocked.getCause()))));
         status.getAlarmsList().forEach(alarm -> alarm(building, alarm).ifPresent(shown::addAlarms));
         status.getShelvingsList().stream()
                 .filter(shelving -> isAbout(scope, building, shelving.getSubject(), "")

@@ -248,6 +248,11 @@ final class Views {
         map(json, "health", shard.getHealthMap());
         JsonWriter.objects(json, "alarms", shard.getAlarmsList(), alarm -> alarm(json, alarm));
         JsonWriter.objects(json, "shelvings", shard.getShelvingsList(), shelving -> shelving(json, shelving));
+        JsonWriter.objects(json, "blocked_rules", shard.getBlockedRulesList(), blocked -> {
+            json.writeStringField("rule", blocked.getRule());
+            json.writeStringField("cause", blocked.getCause());
+            time(json, "since", blocked.getSinceUs());
+        });
         JsonWriter.strings(json, "routes", shard.getRoutesList());
     }
 

@@ -462,6 +462,8 @@ paths:
     put:
       operationId: restore
       summary: Put a backup's site and bags in force, and leave its buildings paused. Needs the role admin.
+      parameters:
+        - {name: Rouse-Stages-At-Once, in: header, schema: {type: boolean}, description: "Accepts a backup from before cluster version 5 that uses then. It shows waiting stages as done, so they move at once at the resume."}
       requestBody:
         required: true
         content: {application/gzip: {schema: {type: string, format: binary}}}
@@ -1326,6 +1328,14 @@ components:
         alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
         shelvings: {type: array, items: {$ref: "#/components/schemas/Shelving"}}
         routes: {type: array, items: {type: string}, description: Those that this building's alarms can take.}
+        blocked_rules: {type: array, items: {$ref: "#/components/schemas/BlockedRule"}}
+    BlockedRule:
+      type: object
+      description: A rule or loop that is due and cannot commit. Unless its priority is comfort, an alarm says so too.
+      properties:
+        rule: {type: string}
+        cause: {type: string}
+        since: {type: string, format: date-time, nullable: true}
     Alarm:
       type: object
       properties:
@@ -1403,6 +1413,7 @@ components:
         at: {type: string, format: date-time}
         who: {type: string}
         why: {type: string}
+        rollback_to: {type: integer, format: int64, description: "The version to whose files it went back, or 0 if it is no rollback. Absent from one that was applied before cluster version 6."}
     SiteVersions:
       type: object
       properties:

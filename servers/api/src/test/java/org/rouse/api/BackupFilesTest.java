@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.client.Maintenance;
 import org.rouse.client.Paused;
 import org.rouse.client.RouseClient;
+import org.rouse.messages.proto.KeyAnswer;
 import org.rouse.messages.proto.Mended;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.network.Credentials;
@@ -43,6 +46,9 @@ class BackupFilesTest extends ApiFixture {
             "device,point,role,type\n",
             "rules/all.rules",
             "bag b1/notes\n"));
+
+    private List<KeyAnswer> savedAnswers = List.of();
+    private List<String> savedDevices = List.of();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -131,12 +137,53 @@ class BackupFilesTest extends ApiFixture {
         assertThat(whileObeying(() -> maintenance.restore(file))).hasSize(1);
     }
 
+    /** The fake cluster has version 3: old-backup-runs-stages-at-once. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldBackupThatUsesThenIsRestoredOnlyWithConsent(boolean byAClient) throws Exception {
+        cluster.buildings = List.of("b1");
+        Map<String, String> files = new HashMap<>(SITE.files());
+        if (byAClient) {
+            KeyAnswer.Builder staged = KeyAnswer.newBuilder();
+            staged.getDecisionBuilder().addOpsBuilder().setStage(1);
+            savedAnswers = List.of(staged.build());
+        } else {
+            files.put("devices.csv", "device,gateway,wake_period_s,on_demand\nb1/fan,b1/gw,1,yes\n");
+            files.put("gateways.csv", "gateway\nb1/gw\n");
+            files.put("points.csv", "device,point,role,type,initial\nb1/fan,speed,actuator,number,0\n");
+            files.put(
+                    "rules/then.rules",
+                    "rule r; when; get b1/notes (1); do; put b1/fan (\"speed\", 1); then; put b1/notes (2); end");
+            savedDevices = List.of("b1/fan");
+        }
+        cluster.site = SiteFiles.of(files);
+        Maintenance maintenance = client("admin").maintenance();
+        Path file = scratch.resolve("campus.backup");
+        try (SeekableByteChannel saved =
+                Files.newByteChannel(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            whileObeying(() -> maintenance.backUp(saved));
+        }
+        cluster.site = SiteFiles.of(Map.of());
+
+        assertThatThrownBy(() -> whileObeying(() -> maintenance.restore(file)))
+                .hasMessageContaining("--stages-at-once");
+        assertThat(cluster.site.files()).isEmpty();
+
+        List<String> lacks = new ArrayList<>();
+        assertThat(whileObeying(() -> maintenance.restore(file, true, lacks::addAll)))
+                .hasSize(1);
+        assertThat(lacks).contains("the order of stages that waited after then");
+    }
+
     /** Plays the shard, and at each order looks for a temporary file that this process has open under its name. */
     private <T> T whileObeying(Supplier<T> request) throws Exception {
         Mended.Builder answer = Mended.newBuilder().setTicket(1);
         answer.getPauseBuilder().setEpoch(1);
         answer.getImageBuilder().setBuilding("b1");
         answer.getPageBuilder().setBuilding("b1").setLast(true).addBagsBuilder().setName("b1/notes");
+        answer.getPageBuilder().addAllAnswers(savedAnswers);
+        savedDevices.forEach(name ->
+                answer.getImageBuilder().addDevicesBuilder().getUnitBuilder().setDevice(name));
         CompletableFuture<T> done = CompletableFuture.supplyAsync(request, task -> new Thread(task).start());
         while (!done.isDone()) {
             FakeCoordinator.Asked order = cluster.asked.poll(10, TimeUnit.MILLISECONDS);

@@ -119,7 +119,7 @@ final class FakeCoordinator implements Coordinator {
 
     @Override
     public CompletableFuture<List<SiteRevision>> versions() {
-        return completedFuture(List.of(new SiteRevision(1, Instant.EPOCH, "admin", "")));
+        return completedFuture(List.of(new SiteRevision(1, Instant.EPOCH, "admin", "", 0L)));
     }
 
     @Override

@@ -95,6 +95,12 @@ public interface Coordinator {
     CompletableFuture<InstalledSite> apply(
             SiteFiles files, String who, String why, long base, List<Unit> units, EditWaivers editWaivers);
 
+    /** Applies the files of an earlier version, and logs that this is a rollback. */
+    default CompletableFuture<InstalledSite> rollBack(
+            long version, String who, String why, long base, EditWaivers editWaivers) {
+        return source(version).thenCompose(files -> apply(files, who, why, base, List.of(), editWaivers));
+    }
+
     /** Fails as an apply of these files and units would, that has every consent, and changes nothing. */
     CompletableFuture<Void> check(SiteFiles files, List<Unit> units);
 

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.catalog.Certificates;
+import org.rouse.coordinator.catalog.ClusterVersions;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.catalog.People;
 import org.rouse.coordinator.catalog.Tokens;
@@ -248,6 +249,23 @@ public final class CoordinatorNode implements Coordinator {
     @Override
     public CompletableFuture<InstalledSite> apply(
             SiteFiles files, String who, String why, long base, List<Unit> units, EditWaivers editWaivers) {
+        return apply(files, who, why, base, units, editWaivers, 0);
+    }
+
+    @Override
+    public CompletableFuture<InstalledSite> rollBack(
+            long version, String who, String why, long base, EditWaivers editWaivers) {
+        return source(version).thenCompose(files -> apply(files, who, why, base, List.of(), editWaivers, version));
+    }
+
+    private CompletableFuture<InstalledSite> apply(
+            SiteFiles files,
+            String who,
+            String why,
+            long base,
+            List<Unit> units,
+            EditWaivers editWaivers,
+            long rollbackTo) {
         if (who.length() > MOST_NOTE_CHARS || why.length() > MOST_NOTE_CHARS) {
             return CompletableFuture.failedFuture(
                     new MistakeException("who and why have at most " + MOST_NOTE_CHARS + " characters each"));
@@ -261,6 +279,9 @@ public final class CoordinatorNode implements Coordinator {
                     .addAllUnits(units)
                     .setAbandonHolds(editWaivers.abandonsHolds())
                     .setSource(Compression.pack(files));
+            if (ClusterVersions.of(hostedGroups.directory()) >= 6) {
+                site.setRollbackTo(rollbackTo);
+            }
             ask(
                     CatalogRequest.newBuilder()
                             .setApply(site)
@@ -287,7 +308,8 @@ public final class CoordinatorNode implements Coordinator {
                         site.getVersion(),
                         Instant.EPOCH.plus(site.getAtUs(), ChronoUnit.MICROS),
                         site.getWho(),
-                        site.getWhy()))
+                        site.getWhy(),
+                        site.hasRollbackTo() ? site.getRollbackTo() : null))
                 .toList());
     }
 

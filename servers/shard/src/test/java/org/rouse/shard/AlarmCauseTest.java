@@ -10,22 +10,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.Release;
-import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
-import org.rouse.messages.proto.Disable;
-import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Sample;
-import org.rouse.messages.proto.ShardRequest;
-import org.rouse.messages.proto.Shelve;
 
 /** Each alarm of a rule has a cause of its own, which no other alarm, shelving or leader ends or hides. */
-class AlarmCauseTest {
+class AlarmCauseTest extends RuleAlarmFixture {
     private static final String ROOMS =
             "rule hot; when; rd a/store (?room, > 30); do; alarm \"too hot in\", ?room; end";
     private static final String CALLS = "rule call; when; get a/store (?room); do; alarm \"call from\", ?room; end";
-
-    private TestCampus campus = new TestCampus(1_800_000_000_000_000L);
 
     @ParameterizedTest
     @ValueSource(strings = {"nothing", "failover", "edit"})
@@ -41,8 +34,12 @@ class AlarmCauseTest {
             install(ROOMS.replace("30", "31"));
         }
         campus.pass(3_000);
-        assertThat(shown()).containsExactly("1 too hot in room 1, acknowledged", "2 too hot in room 12");
+        assertThat(shown())
+                .containsExactly(
+                        "1 too hot in room 1" + (meanwhile.equals("edit") ? "" : ", acknowledged"),
+                        "2 too hot in room 12");
 
+        acknowledge(1);
         submit("set a/store (\"room 1\", 20)");
         assertThat(shown()).containsExactly("2 too hot in room 12");
     }
@@ -51,7 +48,7 @@ class AlarmCauseTest {
     @ValueSource(booleans = {false, true})
     void anAlarmKeepsItsIdAndAcknowledgementThroughFailoversWhileItsRuleWaitsToFireAgain(boolean isDisabled) {
         install("rule hot; " + (isDisabled ? "" : "at most every 30s; ")
-                + "when; rd a/co2 (\"v\", ?t > 30); do; alarm \"at\", ?t; end");
+                + "when; rd a/co2 (\"v\", ?t > 30); do; alarm \"at\", measured ?t; end");
         sample(35);
         acknowledge(1);
         disable(isDisabled ? 30_000 : 0);
@@ -174,7 +171,7 @@ class AlarmCauseTest {
 
     @Test
     void aNumberedRoomsNewReadingJoinsOnlyThatRoomsAlarm() {
-        install("rule hot; when; rd a/store (?room, ?t > 30); do; alarm \"room\", ?room, \"at\", ?t; end");
+        install("rule hot; when; rd a/store (?room, ?t > 30); do; alarm \"room\", ?room, \"at\", measured ?t; end");
         submit("put a/store (1, 35)");
         submit("set a/store (1, 36)");
         submit("put a/store (2, 33)");
@@ -260,7 +257,8 @@ class AlarmCauseTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"alarm ?bed + 100, ?t", "rd a/store (\"room\", ?bed, ?room); alarm ?room, ?t"})
+    @ValueSource(
+            strings = {"alarm ?bed + 100, measured ?t", "rd a/store (\"room\", ?bed, ?room); alarm ?room, measured ?t"})
     void aNameThatTheActionsFindCallsPeopleWhenItReturnsButNotAtEachReading(String lines) {
         install("rule hot; when; rd a/store (?bed, ?t > 8); do; " + lines + "; end");
         submit("put a/store (\"room\", 1, 101); put a/store (\"room\", 2, 102); put a/store (1, 9)");
@@ -278,7 +276,7 @@ class AlarmCauseTest {
 
     @Test
     void aShelvedAlarmStaysShelvedWhenItReturnsWithAnotherReading() {
-        install("rule hot; when; rd a/co2 (\"v\", ?t > 8); do; alarm \"at\", ?t; end");
+        install("rule hot; when; rd a/co2 (\"v\", ?t > 8); do; alarm \"at\", measured ?t; end");
         sample(9);
         shelve(1);
         sample(7);
@@ -437,71 +435,5 @@ class AlarmCauseTest {
         assertThat(campus.status("a").getAlarmsList())
                 .extracting(Alarm::getKind)
                 .containsExactly("fault", kind);
-    }
-
-    private void install(String rule) {
-        campus.install(rule);
-        campus.pass(2_000);
-    }
-
-    private void submit(String lines) {
-        campus.submit(lines);
-        campus.pass(2_000);
-    }
-
-    private void sample(long reading) {
-        campus.gateway("a").sample("a/co2", reading);
-        campus.pass(2_000);
-    }
-
-    private void tell(long number, Sample.Kind kind) {
-        campus.gateway("a")
-                .send(
-                        "a/co2",
-                        GatewayItem.newBuilder()
-                                .setSample(Sample.newBuilder().setNumber(number).setKind(kind)));
-    }
-
-    private void acknowledge(long id) {
-        campus.ask("a", ShardRequest.newBuilder().setAcknowledge(order(id)));
-        campus.pass(100);
-    }
-
-    private void shelve(long id) {
-        campus.ask(
-                "a",
-                ShardRequest.newBuilder()
-                        .setShelve(Shelve.newBuilder().setAlarm(order(id)).setForMs(3_600_000)));
-        campus.pass(100);
-    }
-
-    private void disable(long forMs) {
-        campus.ask(
-                "a",
-                ShardRequest.newBuilder()
-                        .setDisable(Disable.newBuilder()
-                                .setRule("hot")
-                                .setForMs(forMs)
-                                .setBy("bo")));
-        campus.pass(100);
-    }
-
-    private static Acknowledge.Builder order(long id) {
-        return Acknowledge.newBuilder().setAlarm(id).setBy("ann").setWhy("seen to");
-    }
-
-    private List<String> shown() {
-        return campus.status("a").getAlarmsList().stream()
-                .filter(alarm -> alarm.getKind().equals("raised"))
-                .map(AlarmCauseTest::describe)
-                .toList();
-    }
-
-    private static String describe(Alarm alarm) {
-        return alarm.getId() + " " + alarm.getText()
-                + (alarm.getLatestText().isEmpty() ? "" : ", now " + alarm.getLatestText())
-                + (alarm.getCauseEnded() ? ", returned" : "")
-                + (alarm.hasAcknowledged() ? ", acknowledged" : "")
-                + (alarm.hasShelved() ? ", shelved" : "");
     }
 }

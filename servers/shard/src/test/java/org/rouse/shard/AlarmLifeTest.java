@@ -157,7 +157,8 @@ class AlarmLifeTest {
 
     @Test
     void aNewValueInTheSameMatchAddsToItsAlarmAndLeavesItAcknowledged() {
-        campus.install("rule warm\nwhen\nrd a/co2 (\"v\", ?t > 10)\ndo\nalarm \"at\", ?t\nend");
+        campus.installWith(RuleAlarmFixture.planOf(
+                "rule warm\nwhen\nrd a/co2 (\"v\", ?t > 10)\ndo\nalarm \"at\", measured ?t\nend"));
         campus.pass(500);
         turnCause(Sort.ALARM_LINE);
         acknowledge(shown(Sort.ALARM_LINE).get(0), "ann");

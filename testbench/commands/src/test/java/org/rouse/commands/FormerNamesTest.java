@@ -41,7 +41,7 @@ class FormerNamesTest {
     }
 
     private static SiteVersion version(long number, String why) {
-        return new SiteVersion(number, Instant.ofEpochSecond(10 * number).toString(), "ann", why);
+        return new SiteVersion(number, Instant.ofEpochSecond(10 * number).toString(), "ann", why, 0L);
     }
 
     private static Map<String, String> files(long version) {

@@ -16,7 +16,6 @@ import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.coordinator.recovery.BackupReader;
 import org.rouse.coordinator.recovery.Backups;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Backup;
@@ -155,7 +154,7 @@ class BackupContentsTest {
     }
 
     @Test
-    void aRestoredAlarmKeepsItsAcknowledgementAndStaysOpenUntilItsCauseHasEnded() {
+    void aRestoredAlarmKeepsItsIdAndCallsPeopleAgain() {
         shop.apply(shop.edited("put b1/purges (1)", "alarm \"bad air\""));
         shop.sample("b1/co2", "ppm", 1500);
         long id = open("raised").get(0).getId();
@@ -163,22 +162,18 @@ class BackupContentsTest {
                 "b1",
                 ShardRequest.newBuilder()
                         .setAcknowledge(Acknowledge.newBuilder().setAlarm(id).setBy("ann")));
-        List<Alarm> marked = open("raised");
         byte[] backup = shop.backUp();
         shop.loseCoordinators(Action.WIPE);
         shop.restore(backup);
-        assertThat(open("raised"))
-                .singleElement()
-                .extracting(Alarm::getAcknowledged)
-                .isEqualTo(marked.get(0).getAcknowledged());
 
         shop.resume();
         shop.pass(60);
-        assertThat(open("raised")).singleElement().matches(alarm -> alarm.getId() == id && alarm.hasAcknowledged());
+        assertThat(open("raised"))
+                .singleElement()
+                .matches(alarm -> alarm.getId() == id && !alarm.getCauseEnded() && !alarm.hasAcknowledged());
     }
 
     @Test
-    @KnownBug(name = "fresh-backup-acknowledges-an-equal-reading", failsWith = "the alarm of the new cause")
     void aRulesNewCauseDoesNotHideUnderAFreshBackupsAcknowledgement() {
         shop.apply(shop.edited("put b1/purges (1)", "alarm \"bad air\""));
         shop.sample("b1/co2", "ppm", 1500);
@@ -197,7 +192,23 @@ class BackupContentsTest {
     }
 
     @Test
-    void anAcknowledgedFailureOfARuleIsNotClosedByARestoreThatHasYetToSeeThePlant() {
+    void aRestoredRuleFiresOnlyForTheCallsThatItHadNotTold() {
+        shop.apply(shop.edited(
+                "bag b1/notes\n", "bag b1/notes\nrule call; when; rd b1/notes (?bed); do; alarm \"bed\", ?bed; end\n"));
+        shop.commit("put b1/notes (1); put b1/notes (2); put b1/notes (3)");
+        shop.pass(5);
+        byte[] backup = shop.backUp();
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+        shop.resume();
+        shop.commit("put b1/notes (4)");
+        shop.pass(60);
+
+        assertThat(open("raised")).extracting(Alarm::getCount).containsExactly(1L, 1L, 1L, 1L);
+    }
+
+    @Test
+    void aFailureOfARuleIsNotEndedByARestoreThatHasYetToSeeThePlant() {
         shop.apply(shop.edited("rd b1/co2 (\"ppm\", > 1000)", "rd b1/co2 (\"ppm\", ?n)\nif 1 / ?n > 5"));
         shop.sample("b1/co2", "ppm", 0);
         Acknowledge.Builder order =
@@ -206,11 +217,11 @@ class BackupContentsTest {
         byte[] backup = shop.backUp();
         shop.loseCoordinators(Action.WIPE);
         shop.restore(backup);
-        assertThat(open("unworkable")).singleElement().matches(Alarm::hasAcknowledged);
+        assertThat(open("unworkable")).singleElement().matches(alarm -> !alarm.getCauseEnded());
 
         shop.resume();
         shop.pass(60);
-        assertThat(open("unworkable")).singleElement().matches(Alarm::hasAcknowledged);
+        assertThat(open("unworkable")).singleElement().matches(alarm -> !alarm.getCauseEnded());
     }
 
     private List<Alarm> open(String kind) {

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -163,7 +165,7 @@ class HealthTest {
           rd b2/hall/smoke-1 ("smoke", ?level)
           if ?level > 5
         do
-          alarm "smoke at", ?level
+          alarm "smoke at", measured ?level
         end
         """, """
         1000,b2/hall/smoke-1,smoke,7
@@ -178,6 +180,34 @@ class HealthTest {
         assertThat(violationsWithAlarms(ward, smokeAt(7, 3))).containsOnly("alarms-kept");
         assertThat(violationsWithAlarms(ward, smokeAt(7, 1), smokeAt(8, 1), smokeAt(9, 1)))
                 .containsOnly("alarms-kept");
+    }
+
+    /** Soak seed 86019486 had the counter. */
+    @ParameterizedTest
+    @CsvSource({"?count, 1, 2", "?level, 7, 8"})
+    void anUndeclaredNumberThatJoinsAnothersAlarmFailsTheCheck(String shown, int first, int second) throws IOException {
+        Ward ward = new Ward(folder, """
+        bag b2/count holds (1)
+        bag b2/last
+        rule fire
+        when
+          rd b2/hall/smoke-1 ("smoke", ?level > 5)
+        do
+          get b2/count (?count)
+          put b2/count (?count + 1)
+          put b2/last (?level)
+          alarm "smoke at", %s
+        end
+        """.formatted(shown), """
+        1000,b2/hall/smoke-1,smoke,7
+        6000,b2/hall/smoke-1,smoke,8
+        """, "duration: 30s\n");
+
+        assertThat(ward.violationsWith(ward.record.transactions(), ward.record.bags()))
+                .isEmpty();
+        assertThat(violationsWithAlarms(ward, smokeAt(first, 1), smokeAt(second, 1)))
+                .isEmpty();
+        assertThat(violationsWithAlarms(ward, smokeAt(first, 2))).containsOnly("alarms-kept");
     }
 
     private static List<String> violationsWithAlarms(Ward ward, Tuple... alarms) {

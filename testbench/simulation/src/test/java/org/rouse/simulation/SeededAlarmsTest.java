@@ -34,7 +34,7 @@ class SeededAlarmsTest {
     private static final List<Integer> READINGS = List.of(400, 900, 950, 100, 210, BROKEN);
     private static final String RULES = """
             bag b1/notes
-            rule line; when; rd b1/co2 ("ppm", ?ppm > 800); do; alarm "stuffy at", ?ppm; end
+            rule line; when; rd b1/co2 ("ppm", ?ppm > 800); do; alarm "stuffy at", measured ?ppm; end
             rule worst; when; if max of b1/co* ("ppm") > 800; do; put b1/notes (1); alarm "some room is stuffy"; end
             """;
 
@@ -102,9 +102,14 @@ class SeededAlarmsTest {
             for (Cause cause : Cause.values()) {
                 // A rule that finds its match after a blind time calls again, since that may be a new one.
                 boolean callsAgain = cause == Cause.RULE ? wasBlind : cause == Cause.RULE_ON_AN_AGGREGATE && wasLeftOut;
-                // So does a restored alarm of a limit or a rule at its first other reading.
+                // So does every restored alarm, and that of a limit or a rule once more at its first other reading.
                 boolean isOfAProbe = cause == Cause.FIRST_PROBE || cause == Cause.SECOND_PROBE;
-                compare(cause, draw != 5, !callsAgain && (isOfAProbe || !wasRestored));
+                compare(cause, draw != 5, !callsAgain && (isOfAProbe ? draw != 5 : !wasRestored));
+                assertThat(draw == 5
+                                && paged.containsKey(cause)
+                                && paged.get(cause).hasAcknowledged())
+                        .as("a backup's acknowledgement of " + cause)
+                        .isFalse();
             }
         }
     }

@@ -142,7 +142,7 @@ class SuccessionTest {
     @Test
     void alarmsThatNameARenamedRoomLastAndStayShelvedInTheirNewWords() {
         String rules = "rule air for z in b1/*; when; rd {z}/co2 (\"ppm\", ?p > 1000); do;"
-                + " alarm \"{z} reads\", ?p; alarm \"call the engineer\"; end";
+                + " alarm \"{z} reads\", measured ?p; alarm \"call the engineer\"; end";
         EditedCampus site = new EditedCampus(LAB, rules);
         site.sample("b1/a/co2", "ppm", Value.of(1500));
         site.pass(10);

@@ -59,11 +59,17 @@ public final class Maintenance {
 
     /** The same, and tells what the backup does not hold. */
     public List<Paused> restore(Path file, Consumer<List<String>> lacks) {
+        return restore(file, false, lacks);
+    }
+
+    /** With {@code stagesAtOnce} it accepts a backup from before cluster version 5 that uses {@code then}. */
+    public List<Paused> restore(Path file, boolean stagesAtOnce, Consumer<List<String>> lacks) {
         Order order = new Order();
         return failover.run(WORK, server -> {
             HttpURLConnection http = order.named(server.open("PUT", "/v1/backup", TRY));
             http.setRequestProperty(
                     "Date", DateTimeFormatter.RFC_1123_DATE_TIME.format(ZonedDateTime.now(ZoneOffset.UTC)));
+            http.setRequestProperty("Rouse-Stages-At-Once", String.valueOf(stagesAtOnce));
             Upload.gzip(http, file);
             try (InputStream answer = Server.body(http)) {
                 Pauses restored = Json.read(answer.readAllBytes(), Pauses.class);

@@ -137,7 +137,12 @@ public record Status(
             @Nullable String timeZone,
             List<Alarm> alarms,
             List<Shelving> shelvings,
-            List<String> routes) {}
+            List<String> routes,
+            @Nullable List<BlockedRule> blockedRules) {}
+
+    /** A rule or loop that is due and cannot commit. */
+    public record BlockedRule(
+            String rule, String cause, @Nullable String since) {}
 
     /** An alarm calls nobody for a while, even if it closes and opens again. The id is the one that it had when it was shelved. */
     public record Shelving(

@@ -34,11 +34,29 @@ public final class AlarmText {
         return words.toString();
     }
 
+    /** What a line with these fields gives. Null if a variable has no value, or a field cannot be worked out. */
+    public static @Nullable Tuple valuesOf(List<Expression> fields, Map<String, Value> bindings) {
+        if (!bindings.keySet().containsAll(Expression.variablesOf(fields))) {
+            return null;
+        }
+        try {
+            return new Tuple(
+                    fields.stream().map(field -> field.evaluate(bindings)).toList());
+        } catch (ArithmeticException unworkable) {
+            return null;
+        }
+    }
+
     /** Whether a comparison sets no threshold, and may only ask for any zone or bed, as {@code > 0} and {@code in 1..20} do. */
     public static boolean mayAskForAName(Condition condition) {
         return condition.equals(new Condition.Compare(Relation.GREATER, Value.of(0)))
                 || condition.equals(new Condition.Compare(Relation.AT_LEAST, Value.of(1)))
                 || (condition instanceof Condition.Within range && range.low().compareTo(BigDecimal.ONE) == 0);
+    }
+
+    /** A wording for people to read. */
+    public static String readable(String wording) {
+        return wording.replace(MEASUREMENT, "_");
     }
 
     public static boolean hasWording(String text, String wording) {

@@ -19,6 +19,8 @@ final class Definitions {
     boolean needsVersion4;
 
     private final Map<String, Let> lets = new LinkedHashMap<>();
+    private final Set<String> measured = new HashSet<>();
+    private final Set<String> named = new HashSet<>();
     private final List<String> unplaced = new ArrayList<>(0);
     private final @Nullable Supplier<String> freePrefix;
     private long writtenOutChars;
@@ -36,13 +38,13 @@ final class Definitions {
 
     /** The variables that these lines use only inside a {@code let} that works something out. */
     Set<String> onlyInLets(List<Line> lines) {
-        Set<Expression> named = lets.values().stream().map(Let::value).collect(Collectors.toSet());
+        Set<Expression> defined = lets.values().stream().map(Let::value).collect(Collectors.toSet());
         Set<String> variables = new HashSet<>();
         lines.forEach(line -> variables.addAll(Expression.variablesOf(line.expressions())));
         for (Line line : lines) {
             variables.removeAll(line instanceof Line.Seek ? line.variables() : Set.of());
-            if (named.stream().noneMatch(let -> onlyTests(line, let))) {
-                line.expressions().forEach(expression -> removeDirect(expression, named, variables));
+            if (defined.stream().noneMatch(let -> onlyTests(line, let))) {
+                line.expressions().forEach(expression -> removeDirect(expression, defined, variables));
             }
         }
         return Set.copyOf(variables);
@@ -62,6 +64,20 @@ final class Definitions {
         } else if (!named.contains(operation)) {
             operation.operands().forEach(operand -> removeDirect(operand, named, variables));
         }
+    }
+
+    /** For a field of an {@code alarm} line that follows {@code measured} or {@code named}. */
+    void declare(Expression field, boolean measures, int number) {
+        for (String variable : field.variables()) {
+            (measures ? measured : named).add(variable);
+            if (measured.contains(variable) && named.contains(variable)) {
+                throw new SyntaxException(number, "?" + variable + " is both measured and named; leave one word out");
+            }
+        }
+    }
+
+    AlarmNumbers.Declared alarmNumbers() {
+        return new AlarmNumbers.Declared(Set.copyOf(measured), Set.copyOf(named));
     }
 
     void define(String name, Expression value, int operations) {

@@ -16,6 +16,7 @@ import org.rouse.tuples.Value;
 /** Turns the parse tree of one line into a {@link Line}, and refuses what can be seen to be wrong from it alone. */
 final class LineReader {
     private final int number;
+    private final Definitions definitions;
     private final ExpressionReader values;
     private boolean onClock;
 
@@ -25,6 +26,7 @@ final class LineReader {
 
     LineReader(ParserRuleContext line, Definitions definitions) {
         number = line.getStart().getLine();
+        this.definitions = definitions;
         values = new ExpressionReader(number, definitions);
     }
 
@@ -82,9 +84,20 @@ final class LineReader {
                     owner(release.owner()));
         }
         if (line instanceof RuleParser.AlarmLineContext alarm) {
-            return new Line.Put(Names.ALARMS, values.all(fewEnough(alarm.value())));
+            return alarm(alarm.told());
         }
         return values.ifLine(((RuleParser.IfLineContext) line).value());
+    }
+
+    private Line alarm(List<RuleParser.ToldContext> written) {
+        List<Expression> fields = values.all(
+                fewEnough(written.stream().map(RuleParser.ToldContext::value).toList()));
+        for (int place = 0; place < fields.size(); place++) {
+            if (written.get(place).sort != null) {
+                definitions.declare(fields.get(place), written.get(place).sort.getType() == RuleLexer.MEASURED, number);
+            }
+        }
+        return new Line.Put(Names.ALARMS, fields);
     }
 
     private static String owner(RuleParser.@Nullable OwnerContext written) {

@@ -42,6 +42,7 @@ public record RuleFile(
      * @param dwellLabel the label that gives the time of {@code when for}, if one does
      * @param needsVersion4 whether a coordinator of an earlier cluster version could not read it
      * @param letInputs the variables that its actions use only through a {@code let}
+     * @param alarmNumbers what its {@code alarm} lines call {@code measured} or {@code named}
      * @param withoutVotes whether it says that it may change other bags together with an actuator that cannot vote
      */
     public record RuleTemplate(
@@ -54,6 +55,7 @@ public record RuleFile(
             Lookup.@Nullable Label dwellLabel,
             boolean needsVersion4,
             Set<String> letInputs,
+            AlarmNumbers.Declared alarmNumbers,
             boolean withoutVotes) {}
 
     /** A {@code never}, with placeholders and globs in its names. */

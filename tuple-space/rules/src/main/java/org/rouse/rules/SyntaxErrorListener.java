@@ -25,6 +25,8 @@ final class SyntaxErrorListener {
             "as",
             "then",
             "alarm",
+            "measured",
+            "named",
             "or",
             "else",
             "where",

@@ -28,6 +28,7 @@ public final class Site {
     private final List<Interlock> interlocks;
     private final Set<String> needingVersion4;
     private final Map<String, Set<String>> letInputs;
+    private final DeclaredNumbers alarmNumbers;
     private final ZoneId timeZone;
     private final Retention retention;
     private final List<AlarmLimit> alarmLimits;
@@ -47,6 +48,7 @@ public final class Site {
             List<Interlock> interlocks,
             Set<String> needingVersion4,
             Map<String, Set<String>> letInputs,
+            DeclaredNumbers alarmNumbers,
             ZoneId timeZone,
             Retention retention,
             List<AlarmLimit> alarmLimits,
@@ -61,6 +63,7 @@ public final class Site {
         this.interlocks = List.copyOf(interlocks);
         this.needingVersion4 = Set.copyOf(needingVersion4);
         this.letInputs = Map.copyOf(letInputs);
+        this.alarmNumbers = alarmNumbers;
         this.timeZone = timeZone;
         this.retention = retention;
         this.alarmLimits = alarmLimits;
@@ -107,6 +110,7 @@ public final class Site {
                         .toList(),
                 needingVersion4,
                 letInputs,
+                alarmNumbers,
                 timeZone,
                 retention,
                 alarmLimits.stream()
@@ -128,6 +132,7 @@ public final class Site {
                 otherInterlocks,
                 needingVersion4,
                 letInputs,
+                alarmNumbers,
                 timeZone,
                 retention,
                 alarmLimits,
@@ -189,6 +194,10 @@ public final class Site {
     /** The variables that the rule's actions use only through a {@code let}, which its lines no longer show. */
     public Set<String> letInputs(Rule rule) {
         return letInputs.getOrDefault(rule.name(), Set.of());
+    }
+
+    public DeclaredNumbers alarmNumbers() {
+        return alarmNumbers;
     }
 
     public List<Interlock> interlocks() {

@@ -109,6 +109,7 @@ public final class SiteLoader {
                 book.interlocks(),
                 book.needingVersion4(),
                 book.letInputs(),
+                book.alarmNumbers(),
                 timeZone == null ? ZoneId.of("UTC") : timeZone,
                 settings.retention(),
                 alarms.limits(),

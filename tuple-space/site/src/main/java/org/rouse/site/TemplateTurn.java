@@ -143,6 +143,7 @@ final class TemplateTurn {
                 template.dwellLabel() == null ? null : label(template.dwellLabel(), template.line()),
                 template.needsVersion4(),
                 template.letInputs(),
+                template.alarmNumbers(),
                 template.withoutVotes());
     }
 

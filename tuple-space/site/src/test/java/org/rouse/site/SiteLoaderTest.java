@@ -12,8 +12,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.rules.AlarmNumbers;
 import org.rouse.rules.Line;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
@@ -294,9 +296,9 @@ class SiteLoaderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"?n > 0)", "?n >= 1)", "?n in 1..20)", "?n); if ?n > 0"})
-    void aNumberInAnAlarmThatMayNameOrMeasureIsAMistakeUntilItHasAUnit(String test) {
-        Function<String, SiteFiles> withUnit = unit -> SiteFiles.of(Map.of(
+    @ValueSource(strings = {"?n > 0)", "?n < 100)", "?n in 1..20)", "?n); if ?n > 0", "?n)"})
+    void anUndeclaredNumberInAnAlarmGetsAWarningWithTheWordsToWrite(String test) {
+        BiFunction<String, String, Site> site = (unit, word) -> SiteLoader.load(SiteFiles.of(Map.of(
                 "gateways.csv",
                 "gateway\ngw\n",
                 "devices.csv",
@@ -304,11 +306,18 @@ class SiteLoaderTest {
                 "points.csv",
                 "device,point,role,type,unit\nh/panel,n,sensor,number," + unit + "\n",
                 RULES,
-                "rule leak; when; rd h/panel (\"n\", " + test + "; do; alarm \"leak\", ?n; end"));
+                "rule leak; when; rd h/panel (\"n\", " + test + "; do; alarm \"leak\", " + word + " ?n; end")));
 
-        assertThatThrownBy(() -> SiteLoader.load(withUnit.apply(""))).hasMessageContaining("?n != 0");
-        assertThat(SiteLoader.loadStored(withUnit.apply("")).rules()).hasSize(1);
-        assertThat(SiteLoader.load(withUnit.apply("l/s")).rules()).hasSize(1);
+        assertThat(site.apply("", "").warnings()).singleElement().asString().contains("measured ?n", "named ?n");
+        assertDeclares(site.apply("l/s", ""), Set.of("n"), Set.of());
+        assertDeclares(site.apply("", "measured"), Set.of("n"), Set.of());
+        assertDeclares(site.apply("l/s", "named"), Set.of(), Set.of("n"));
+        assertThatThrownBy(() -> site.apply("", "named ?n, measured")).hasMessageContaining("both measured and named");
+    }
+
+    private static void assertDeclares(Site site, Set<String> measured, Set<String> named) {
+        assertThat(site.warnings()).isEmpty();
+        assertThat(site.alarmNumbers().of(site.rules().get(0))).isEqualTo(new AlarmNumbers.Declared(measured, named));
     }
 
     private static String numbered(String row, int count) {

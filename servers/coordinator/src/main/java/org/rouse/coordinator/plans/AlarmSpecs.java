@@ -2,13 +2,16 @@ package org.rouse.coordinator.plans;
 
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.AlarmPolicySpec;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.LimitSpec;
+import org.rouse.rules.AlarmNumbers;
 import org.rouse.rules.Glob;
 import org.rouse.rules.Names;
+import org.rouse.rules.Rule;
 import org.rouse.site.AlarmLimit;
 import org.rouse.site.AlarmPolicy;
 import org.rouse.site.Site;
@@ -43,6 +46,19 @@ final class AlarmSpecs {
             site.buildings().stream()
                     .filter(new Glob(Names.building(policy.place()))::matches)
                     .forEach(building -> plans.apply(building).addAlarmPolicies(spec));
+        }
+    }
+
+    /** A rule that says {@code measured} or {@code named} has them at any cluster version, which keeps the site from coordinators that cannot read it. */
+    static void addNumbers(Site site, Rule rule, int clusterVersion, BuildingPlan.Builder plan) {
+        AlarmNumbers.Declared declared = site.alarmNumbers().of(rule);
+        if (clusterVersion >= 6
+                ? !declared.equals(AlarmNumbers.Declared.NONE)
+                : site.alarmNumbers().areWrittenIn(rule)) {
+            plan.addAlarmNumbersBuilder()
+                    .setRule(rule.name())
+                    .addAllMeasured(new TreeSet<>(declared.measured()))
+                    .addAllNamed(new TreeSet<>(declared.named()));
         }
     }
 }

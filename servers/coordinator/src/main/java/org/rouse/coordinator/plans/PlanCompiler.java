@@ -290,6 +290,7 @@ public final class PlanCompiler {
                         .setRule(rule.name())
                         .addAllVariables(new TreeSet<>(site.letInputs(rule)));
             }
+            AlarmSpecs.addNumbers(site, rule, clusterVersion, plan(home));
             if (clusterVersion >= 5) {
                 farByHome.computeIfAbsent(home, any -> new LinkedHashSet<>()).addAll(farReadings.of(rule, home));
             }

@@ -3,11 +3,11 @@ package org.rouse.coordinator.recovery;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingImage;
 
-/** What the time for which a backup has lain does to a building's image. It counts towards rests and shelvings, and outdates acknowledgements. */
+/**
+ * What a restore changes in a building's image. The time for which the backup has lain counts towards rests and shelvings. No acknowledgement comes
+ * back, since a backup cannot tell whether its cause has ended and returned.
+ */
 final class BackupAging {
-    /** After this, a cause that is present may well have ended and returned since somebody saw to it. */
-    private static final long ACKNOWLEDGEMENTS_KEEP_US = 600_000_000;
-
     private BackupAging() {}
 
     static BuildingImage aged(BuildingImage image, long lainUs, long wallUs) {
@@ -23,15 +23,13 @@ final class BackupAging {
                 .filter(shelving -> shelving.getUntilSteadyUs() > passedUs)
                 .forEach(shelving -> oversight.addShelvings(
                         shelving.toBuilder().setUntilSteadyUs(shelving.getUntilSteadyUs() - passedUs)));
-        // One that loses its acknowledgement, now or in the shard, has its whole time before it escalates.
+        // One that loses its acknowledgement has its whole time before it escalates.
         oversight.getOpenAlarmsBuilderList().stream()
                 .filter(Alarm.Builder::hasAcknowledged)
-                .forEach(alarm -> alarm.setUnacknowledgedUs(wallUs).clearEscalatedTo());
-        if (Math.abs(lainUs) > ACKNOWLEDGEMENTS_KEEP_US) {
-            oversight.getOpenAlarmsBuilderList().forEach(Alarm.Builder::clearAcknowledged);
-            oversight.getAlarmsBuilderList().forEach(alarm -> alarm.clearAcknowledgedBy()
-                    .clearAcknowledgedUs());
-        }
+                .forEach(alarm ->
+                        alarm.setUnacknowledgedUs(wallUs).clearEscalatedTo().clearAcknowledged());
+        oversight.getAlarmsBuilderList().forEach(alarm -> alarm.clearAcknowledgedBy()
+                .clearAcknowledgedUs());
         return aged.build();
     }
 }

@@ -21,6 +21,7 @@ import org.rouse.messages.proto.StorePage;
 import org.rouse.messages.proto.Unit;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Fitness;
+import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.site.Point;
 import org.rouse.site.Site;
@@ -53,6 +54,7 @@ final class BackupCheck {
     private final Set<String> keptBags = new HashSet<>();
     private final long heapBytes;
     private long notedBytes;
+    private boolean hasStages;
 
     BackupCheck(long heapBytes) {
         this.heapBytes = heapBytes;
@@ -63,6 +65,9 @@ final class BackupCheck {
             var unused = AuditBackups.records(page);
             return;
         }
+        hasStages |= page.getAnswersList().stream()
+                .flatMap(answer -> answer.getDecision().getOpsList().stream())
+                .anyMatch(op -> op.getStage() > 0);
         if (page.getNumber() == 0) {
             keep(page.getBuilding());
         }
@@ -120,6 +125,11 @@ final class BackupCheck {
                 : backup;
     }
 
+    /** Whether a rule of its site, or a client whose answer it holds, has used {@code then}. */
+    boolean hasStages() {
+        return hasStages;
+    }
+
     /** Refuses buildings whose tuples do not fit one of their coordinators together. */
     void checkRoom(ReplicaSpread spread) {
         requireRoom(spread.mostOnOneNode(tupleBytesByBuilding) <= heapBytes, heapBytes);
@@ -144,6 +154,9 @@ final class BackupCheck {
                             .equals(List.copyOf(site.buildings())),
                     "its buildings are not those of its site, which may have been changing");
             backup.getBuildingsList().forEach(image -> check(image, site));
+            hasStages |= site.rules().stream()
+                    .flatMap(rule -> rule.lines().stream())
+                    .anyMatch(line -> line instanceof Line.Put put && put.stage() > 0);
             require(
                     declared(Stream.concat(
                                     Stream.concat(site.bags().stream().map(StoreBag::name), keptBags.stream()),
@@ -218,8 +231,10 @@ final class BackupCheck {
                         .flatMap(device -> device.getCommandsList().stream())
                         .allMatch(command -> Protos.tuple(command).size() == 2),
                 image.getBuilding() + " has a last command that is no output's");
-        image.getFiredList()
-                .forEach(fired -> fired.getSignature().getFieldsList().forEach(Protos::value));
+        image.getFiredList().forEach(fired -> {
+            fired.getSignature().getFieldsList().forEach(Protos::value);
+            fired.getOthersList().forEach(Protos::tuple);
+        });
     }
 
     private static void checkHealth(BuildingImage image) {

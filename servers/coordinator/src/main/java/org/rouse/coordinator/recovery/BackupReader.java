@@ -14,10 +14,13 @@ import org.rouse.messages.proto.BackupPiece;
 
 /** Reads a backup's file once, from its start. It throws {@link MistakeException} for a file that is not one. */
 public final class BackupReader implements AutoCloseable {
+    private static final int FIRST_WITH_WAITING_STAGES = 5;
+
     private final InputStream file;
     private final long heapBytes;
     private @Nullable CodedInputStream pieces;
     private int format;
+    private boolean hasStages;
 
     public BackupReader(InputStream file) {
         this(file, Runtime.getRuntime().maxMemory());
@@ -47,9 +50,26 @@ public final class BackupReader implements AutoCloseable {
                 throw damaged();
             }
             check.checkRoom(spread);
-            return check.finish(piece.getRest(), format);
+            Backup backup = check.finish(piece.getRest(), format);
+            hasStages = check.hasStages();
+            return backup;
         } catch (IOException unreadable) {
             throw damaged();
+        }
+    }
+
+    /** Whether its format shows a stage that waited after {@code then} as done. Ask after {@link #checkWhole}. */
+    public boolean lacksWaitingStages() {
+        return format < FIRST_WITH_WAITING_STAGES;
+    }
+
+    /** Refuses such a backup if anything in it has used {@code then}, since nothing tells whether a stage was waiting. */
+    public void requireStagesInOrder() {
+        if (lacksWaitingStages() && hasStages) {
+            throw new MistakeException("this backup is from before cluster version " + FIRST_WITH_WAITING_STAGES
+                    + ", and its rules or clients use then. It shows a waiting stage as done, so at the resume a damper"
+                    + " could open before its fan has started. Nothing was changed. Use a newer backup, or give --stages-at-once,"
+                    + " and check each output that the comparison lists before 'rouse resume'");
         }
     }
 

@@ -1,9 +1,11 @@
 package org.rouse.shard.clients;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Acknowledge;
@@ -14,6 +16,7 @@ import org.rouse.messages.proto.ShardStatus;
 import org.rouse.messages.proto.Shelve;
 import org.rouse.rules.Names;
 import org.rouse.shard.cells.Cells;
+import org.rouse.shard.firing.Blockage;
 import org.rouse.shard.firing.Firings;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.interlock.InterlockStatus;
@@ -36,6 +39,8 @@ public final class LeaderHealth {
     private final DeviceAlarms deviceAlarms;
     private final RadioAlarms radioAlarms;
     private final Firings firings;
+    private final Supplier<List<Blockage>> dueLoops;
+    private final BlockedRules blockedRules;
     private final Home home;
     private final BranchExpiry sweeps;
     private final RewriteOrder rewrites;
@@ -46,6 +51,7 @@ public final class LeaderHealth {
             LeaderContext context,
             Cells cells,
             Firings firings,
+            Supplier<List<Blockage>> dueLoops,
             Home home,
             BranchExpiry sweeps,
             WideRounds wideRounds,
@@ -58,6 +64,8 @@ public final class LeaderHealth {
         this.deviceAlarms = new DeviceAlarms(context);
         radioAlarms = new RadioAlarms(context, cells, home.turns(), wideRounds);
         this.firings = firings;
+        this.dueLoops = dueLoops;
+        blockedRules = new BlockedRules(context);
         this.home = home;
         this.sweeps = sweeps;
         this.rewrites = rewrites;
@@ -71,6 +79,7 @@ public final class LeaderHealth {
     public void status(Consumer<ShardStatus.Builder> reply) {
         ShardStatus.Builder counts = counts();
         logged.list(alarms -> reply.accept(counts.addAllAlarms(alarms)
+                .addAllBlockedRules(blockedRules.rows())
                 .addAllShelvings(logged.shelvings())
                 .addAllRoutes(AlarmPolicies.routes(context.plan().source()))));
     }
@@ -185,7 +194,10 @@ public final class LeaderHealth {
                         sinceUs + WAITING_ALARM_US));
             }
         });
-        return status.addAllAlarms(deviceAlarms.list())
+        List<Blockage> due = new ArrayList<>(firings.blockages());
+        due.addAll(dueLoops.get());
+        return status.addAllAlarms(blockedRules.alarms(due))
+                .addAllAlarms(deviceAlarms.list())
                 .addAllAlarms(SiteAlarms.list(context, deviceAlarms))
                 .addAllAlarms(LockedReadings.list(context, sweeps.inDoubtFor(LockedReadings.QUIET_US)))
                 .addAllAlarms(radioAlarms.list())

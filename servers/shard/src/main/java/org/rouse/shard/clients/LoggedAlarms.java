@@ -52,6 +52,7 @@ final class LoggedAlarms {
             Map.entry("halted", SOON_US),
             Map.entry("in-doubt", SOON_US),
             Map.entry(LockedReadings.KIND, SOON_US),
+            Map.entry(RaisedAlarms.BLOCKED, SOON_US),
             Map.entry("throttled", SOON_US),
             Map.entry(LatchWaits.ALARM_KIND, SOON_US),
             Map.entry("too-slow", SOON_US),

@@ -4,12 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.DeviceSpec;
-import org.rouse.messages.proto.Op;
-import org.rouse.rules.Owners;
 import org.rouse.shard.leading.LeaderContext;
-import org.rouse.shard.proto.Holding;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.OrphanHolds;
 
 /** The alarms about devices that an edit of the site has left behind, though they work on. */
 final class SiteAlarms {
@@ -42,26 +40,18 @@ final class SiteAlarms {
                         state.fitting().getSinceSteadyUs()));
             }
             state.holds().stream()
-                    .filter(hold -> isOrphan(hold, device))
+                    .filter(hold -> hold.getOp().getAbandoned() || OrphanHolds.isOrphan(hold, device))
                     .findFirst()
                     .ifPresent(hold -> alarms.add(maker.alarm(
                             "orphan",
                             device.getName(),
                             hold.getOp().getOwner() + " holds its " + ActuatorHolds.point(hold)
-                                    + ", and the site no longer has that owner; see 'rouse holds'",
+                                    + (OrphanHolds.isOrphan(hold, device)
+                                            ? ", and the site no longer has that owner"
+                                            : ", by a hold that an edit abandoned")
+                                    + "; see 'rouse holds'",
                             hold.getSinceSteadyUs())));
         }
         return alarms;
-    }
-
-    private static boolean isOrphan(Holding hold, DeviceSpec device) {
-        Op op = hold.getOp();
-        return !ActuatorHolds.isTimed(hold)
-                && !op.getOwner().isEmpty()
-                && !Owners.isClient(op.getOwner())
-                && device.getClaimsList().stream()
-                        .noneMatch(claim -> claim.getOwner().equals(op.getOwner())
-                                && claim.getPriority() == op.getPriority()
-                                && claim.getPoint().equals(ActuatorHolds.point(hold)));
     }
 }

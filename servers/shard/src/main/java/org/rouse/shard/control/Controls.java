@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.rouse.rules.Aggregate;
 import org.rouse.rules.Derivation;
 import org.rouse.rules.Line;
@@ -20,6 +21,7 @@ import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.Setting;
 import org.rouse.shard.firing.BagFeeds;
+import org.rouse.shard.firing.Blockage;
 import org.rouse.shard.firing.Firings;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.ErrorSource;
@@ -110,6 +112,13 @@ public final class Controls {
         if (!following.isEmpty()) {
             following.getOrDefault(bag, List.of()).forEach(control -> control.changed(bag));
         }
+    }
+
+    /** Of the loops that are due. */
+    public List<Blockage> blockages() {
+        return controls.values().stream()
+                .flatMap(control -> Stream.ofNullable(control instanceof ControlLoop loop ? loop.blockage() : null))
+                .toList();
     }
 
     public void tick() {

@@ -18,6 +18,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FarReading;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.Aggregate;
+import org.rouse.rules.AlarmNumbers;
 import org.rouse.rules.AlarmText;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Fitness;
@@ -28,7 +29,6 @@ import org.rouse.rules.matching.Alternatives;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.leading.LeaderContext;
-import org.rouse.shard.state.AlarmNumbers;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.RaisedAlarms;
 import org.rouse.tuples.Condition;
@@ -59,6 +59,8 @@ final class AlarmCauses {
     /** The most devices that each aggregate of another building has counted in that match. */
     private final Map<String, Long> farWitnesses = new HashMap<>();
 
+    private Set<String> standing = Set.of();
+    private Set<String> looselyStanding = Set.of();
     private boolean hasLostSight = true;
 
     AlarmCauses(LeaderContext context, Rule rule, WatchedBags inputs) {
@@ -102,13 +104,34 @@ final class AlarmCauses {
         return areAny() && hasLostSight;
     }
 
-    /** False only if the cause is absent. Before cluster version 5, a text that names another bed may have joined the alarm. */
-    boolean mayLast(Alarm alarm) {
+    /** The wordings of the alarms that the match would raise now, and the same with marks for their unclear numbers too. */
+    void noteStanding(Set<String> wordings, Set<String> looseWordings) {
+        standing = wordings;
+        looselyStanding = looseWordings;
+    }
+
+    /**
+     * False only if the cause is absent. An alarm with an unclear number lasts for its latest value, and while the rule is due to tell of the next.
+     * Before cluster version 5, a text that names another bed may have joined the alarm.
+     */
+    boolean mayLast(Alarm alarm, boolean isDue) {
+        if (alarm.getLatestText().isEmpty() && standing.contains(alarm.getWording())) {
+            return true;
+        }
+        if (!isDue && hasLostItsNumber(alarm.getLatestText().isEmpty() ? alarm.getText() : alarm.getLatestText())) {
+            return false;
+        }
         return mayLastAsWorded(alarm)
                 || (!alarm.hasWording()
                         && !alarm.getLatestText().isEmpty()
                         && mayLastAsWorded(
                                 alarm.toBuilder().setText(alarm.getLatestText()).build()));
+    }
+
+    private boolean hasLostItsNumber(String text) {
+        return looselyStanding.stream().anyMatch(wording -> AlarmText.hasWording(text, wording))
+                && standing.stream().noneMatch(wording -> AlarmText.hasWording(text, wording))
+                && when.stream().noneMatch(line -> line instanceof Line.Seek seek && isBlind(seek));
     }
 
     private boolean mayLastAsWorded(Alarm alarm) {
@@ -164,8 +187,8 @@ final class AlarmCauses {
 
     /** The bags without the tuples that would give the line other words. */
     private Bags namedIn(String text, Line alarmLine, Bags all) {
+        AlarmNumbers numbers = context.plan().alarmNumbers(rule, context.clusterVersion());
         List<Expression> told = alarmLine.expressions();
-        AlarmNumbers numbers = new AlarmNumbers(rule, context.plan());
         return told.stream().noneMatch(Expression.Variable.class::isInstance)
                 ? all
                 : (bag, pattern) -> StreamSupport.stream(
@@ -186,7 +209,7 @@ final class AlarmCauses {
             String variable = line.fields().get(index).variable();
             int place = variable == null ? -1 : told.indexOf(new Expression.Variable(variable));
             if (place >= 0
-                    && !(tuple.get(index) instanceof Value.Decimal && numbers.measures(told.get(place)))
+                    && !(tuple.get(index) instanceof Value.Decimal && numbers.mayMeasure(told.get(place)))
                     && !AlarmText.mayStandAt(told, place, tuple.get(index), text)) {
                 return false;
             }

@@ -9,6 +9,8 @@ import org.rouse.shard.leading.LeaderContext;
 
 /** Puts on record why a rule that is due has made no attempt for long. A pause or an order to disable it has a record of its own. */
 final class LongWaits {
+    static final String SLOWED = "the rule is slowed to spare this device's battery";
+
     /** After a pause, the devices that work have joined again within this. */
     private static final long JOINS_US = 10_000_000;
 
@@ -43,12 +45,17 @@ final class LongWaits {
                         .ifPresent(bag -> record(owed, Reason.UNREACHABLE, bag, "it has not joined since the pause"));
             }
         } else if (isRationed(bags) && !hasARecord() && hasWaited(owed, SLOWED_US)) {
-            bags.stream()
-                    .filter(bag -> isRationed(List.of(bag)))
-                    .findFirst()
-                    .ifPresent(bag ->
-                            record(owed, Reason.BUDGET, bag, "the rule is slowed to spare this device's battery"));
+            String bag = rationedBag();
+            if (bag != null) {
+                record(owed, Reason.BUDGET, bag, SLOWED);
+            }
         }
+    }
+
+    /** The first device for whose battery the rule has to wait, or null. */
+    @Nullable
+    String rationedBag() {
+        return bags.stream().filter(bag -> isRationed(List.of(bag))).findFirst().orElse(null);
     }
 
     /** A match that is due again with newer values has its commit. */

@@ -1,6 +1,7 @@
 package org.rouse.shard.firing;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
@@ -75,10 +76,13 @@ final class OwedFiring {
         return stage == Stage.ON_RECORD;
     }
 
-    /** @param holdup what keeps it from getting on, or null while that is nothing to call a person for */
-    void watch(Supplier<@Nullable String> holdup) {
+    /**
+     * @param holdup what keeps it from getting on, or null while that is nothing to call a person for
+     * @param call raises the alarm for such a cause
+     */
+    void watch(Supplier<@Nullable String> holdup, Consumer<String> call) {
         if (watch == null && failures.callsAPerson(rule)) {
-            watch = context.agenda().after(BLOCKED_AFTER_US, () -> look(holdup));
+            watch = context.agenda().after(BLOCKED_AFTER_US, () -> look(holdup, call));
         }
     }
 
@@ -88,7 +92,7 @@ final class OwedFiring {
         }
     }
 
-    private void look(Supplier<@Nullable String> holdup) {
+    private void look(Supplier<@Nullable String> holdup, Consumer<String> call) {
         boolean isSafety = rule.priority() == Priority.SAFETY;
         String cause = isSafety && lastAbort != null ? lastAbort.getBag() + ": " + lastAbort.getDetail() : holdup.get();
         if (isSafety
@@ -96,9 +100,9 @@ final class OwedFiring {
                 && events.stream().anyMatch(event -> context.plan().owns(event.bag()))) {
             failures.cannotAct(rule, "its building was paused, which drops its event");
         } else if (cause != null) {
-            failures.alarm("blocked", rule, FailureLog.subject(rule) + " is due and cannot commit (" + cause + ")");
+            call.accept(cause);
         } else {
-            watch = context.agenda().after(LOOK_AGAIN_US, () -> look(holdup));
+            watch = context.agenda().after(LOOK_AGAIN_US, () -> look(holdup, call));
         }
     }
 }

@@ -121,6 +121,10 @@ final class ProgramChooser {
                         || (when.stream().anyMatch(line -> isShunned(line.bag())) && preferred(pinned) != null));
     }
 
+    Bags withoutUnfit() {
+        return without(this::isUnfit);
+    }
+
     void aborted(Decision decision) {
         if (optional.contains(decision.getBag())) {
             failed.add(decision.getBag());

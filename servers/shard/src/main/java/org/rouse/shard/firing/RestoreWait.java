@@ -23,7 +23,7 @@ final class RestoreWait {
     private static final long OTHERS_LOAD_WITHIN_US = 10_000_000;
 
     private static final long MOST_DEVICES_JOIN_WITHIN_US = 15_000_000;
-    private static final String WHY = "a device whose health it reads has yet to be judged since a restore";
+    static final String WHY = "a device whose health it reads has yet to be judged since a restore";
 
     private final Trigger trigger;
     private final LeaderContext context;
@@ -69,6 +69,7 @@ final class RestoreWait {
     void stop() {
         if (held != null) {
             held.stopWatching();
+            trigger.blockage.clear();
         }
         if (patience != null) {
             patience.cancel();
@@ -120,7 +121,8 @@ final class RestoreWait {
         held = owed;
         Runnable watch = () -> {
             isWatched = true;
-            owed.watch(() -> WHY);
+            trigger.blockage.due();
+            owed.watch(() -> WHY, trigger.blockage::call);
         };
         long dwellUs = trigger.dwellUs();
         dueUs = isNews ? happenedUs() + dwellUs : Long.MAX_VALUE;

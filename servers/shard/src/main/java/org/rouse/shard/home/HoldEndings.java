@@ -25,7 +25,7 @@ import org.rouse.tuples.Value;
 /**
  * Starts the time of a long hold that came with a snapshot, and releases each when it is up. The device has mostly ended it and said
  * so already, but one that lost power has not. The release goes ahead of new work, and is tried until it commits or the hold
- * is replaced.
+ * is replaced. An {@linkplain org.rouse.shard.state.OrphanHolds abandoned} hold whose owner is done is released in the same way.
  */
 public final class HoldEndings {
     private static final long LOOK_EVERY_US = 500_000;
@@ -71,7 +71,7 @@ public final class HoldEndings {
                 nextLookUs = endsUs > nowUs ? Math.min(nextLookUs, endsUs) : nextLookUs;
                 if (hold.getUndated() && device.hasTaken(hold)) {
                     context.log().recordLazily(ActuatorHolds.start(hold, nowUs));
-                } else if (!ActuatorHolds.isBrief(hold) && endsUs <= nowUs) {
+                } else if (hold.getOp().getToBeReleased() || (!ActuatorHolds.isBrief(hold) && endsUs <= nowUs)) {
                     due.add(hold.getOp());
                     endings.computeIfAbsent(hold.getOp(), op -> new Ending(op, ActuatorHolds.point(hold)))
                             .tryIfDue(device);

@@ -11,6 +11,9 @@ public record AlarmKey(String kind, String subject, String detail) {
     /** The cluster version from which the log holds details. */
     public static final int DETAILS_VERSION = 5;
 
+    /** The cluster version from which each name in a match has its own alarm, and only a declared number measures. */
+    public static final int NAMES_VERSION = 6;
+
     /**
      * What a shelving of an alarm that has its id covers: a rule's with any measurements. A limit's alarm from before an upgrade has the key that its
      * next reading will give it.

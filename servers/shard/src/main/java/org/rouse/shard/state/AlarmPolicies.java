@@ -38,7 +38,7 @@ public final class AlarmPolicies {
         boolean isOfASafetyRule = alarm.getKind().equals(RaisedAlarms.KIND)
                 && SafetyNeeds.in(plan).stream().anyMatch(rule -> rule.getName().equals(alarm.getSubject()));
         AlarmPolicySpec.Builder policy = AlarmPolicySpec.newBuilder()
-                .setSeverity((isOfASafetyRule ? Severity.CRITICAL : Severity.usual(alarm.getKind())).toString())
+                .setSeverity((isOfASafetyRule ? Severity.CRITICAL : usual(alarm)).toString())
                 .setRoute(USUAL_ROUTE);
         for (int row = plan.getAlarmPoliciesCount() - 1; row >= 0; row--) {
             if (fits(plan.getAlarmPolicies(row), alarm, plan.getBuilding())) {
@@ -46,6 +46,13 @@ public final class AlarmPolicies {
             }
         }
         return policy.build();
+    }
+
+    /** The {@code blocked} that lesser rules share is a condition, and has its cause as its detail. */
+    private static Severity usual(Alarm alarm) {
+        return alarm.getKind().equals(RaisedAlarms.BLOCKED) && alarm.hasDetail()
+                ? Severity.HIGH
+                : Severity.usual(alarm.getKind());
     }
 
     public static List<String> routes(BuildingPlan plan) {

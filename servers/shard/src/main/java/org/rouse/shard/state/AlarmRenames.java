@@ -17,6 +17,7 @@ import org.rouse.rules.Rule;
 
 /** Gives the alarms that have lasting causes the new names of their devices and rules. Under its old name a cause would seem to have ended. */
 final class AlarmRenames {
+    private final boolean isVersion6;
     private final Map<String, String> devices;
     private final Map<String, String> rules = new HashMap<>();
 
@@ -26,7 +27,8 @@ final class AlarmRenames {
     /** The fields of an {@code alarm} line, before and after the room that they name was renamed. */
     private record Rewording(List<Expression> from, List<Expression> to) {}
 
-    private AlarmRenames(Plan old, Plan next, Inheritance inheritance) {
+    private AlarmRenames(Plan old, Plan next, Inheritance inheritance, int factVersion) {
+        isVersion6 = factVersion >= AlarmKey.NAMES_VERSION;
         devices = new DeviceSuccessors(old.source(), next.source()).renames();
         for (Inheritance.OfRule heir : inheritance.getRulesList()) {
             Rule from = old.rules().get(heir.getFrom());
@@ -55,7 +57,7 @@ final class AlarmRenames {
     /** Call it while the state has the old plan. */
     static void carryOut(ShardState state, Plan next, Inheritance inheritance) {
         if (state.factVersion >= AlarmKey.DETAILS_VERSION) {
-            AlarmRenames renames = new AlarmRenames(state.plan, next, inheritance);
+            AlarmRenames renames = new AlarmRenames(state.plan, next, inheritance, state.factVersion);
             state.alarms.rename(renames);
             state.conditions.rename(renames);
             state.excursions.rename(renames);
@@ -69,6 +71,9 @@ final class AlarmRenames {
                 .setSubject(subject(alarm.getKind(), alarm.getSubject()))
                 .setText(words.apply(alarm.getText()))
                 .setLatestText(words.apply(alarm.getLatestText()));
+        if (alarm.getKind().equals(RaisedAlarms.BLOCKED) && alarm.hasDetail() && isVersion6) {
+            renamed.setDetail(devices.getOrDefault(alarm.getDetail(), alarm.getDetail()));
+        }
         return (alarm.hasWording() ? renamed.setWording(words.apply(alarm.getWording())) : renamed).build();
     }
 

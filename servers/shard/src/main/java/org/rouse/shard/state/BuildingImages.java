@@ -88,7 +88,11 @@ final class BuildingImages {
         state.plan.devices().values().forEach(device -> image.addDevices(of(state, device, steadyUs)));
         for (Mark mark : state.marks.values()) {
             if (mark.getFired()) {
-                image.addFiredBuilder().setRule(mark.getRule()).setSignature(mark.getSignature());
+                image.addFiredBuilder()
+                        .setRule(mark.getRule())
+                        .setSignature(mark.getSignature())
+                        .addAllOthers(mark.getOthersList())
+                        .setHandedOver(mark.getHandedOver());
             }
         }
         return image;

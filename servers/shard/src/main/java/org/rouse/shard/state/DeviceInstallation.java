@@ -37,6 +37,9 @@ final class DeviceInstallation {
         DeviceSpec before = old.devices().get(spec.getName());
         if (!spec.equals(before)) {
             new DeviceInstallation(state, before, spec).install();
+            if (before != null && state.factVersion >= 6) {
+                state.device(spec.getName()).holds = OrphanHolds.after(state, old, before, spec);
+            }
         }
     }
 

@@ -20,6 +20,7 @@ import org.rouse.messages.proto.LetInputs;
 import org.rouse.messages.proto.LimitSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.StoreBagSpec;
+import org.rouse.rules.AlarmNumbers;
 import org.rouse.rules.Derivation;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -31,13 +32,14 @@ import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /** A building's share of the site, parsed. Followers parse it too, so that a new leader need not. */
-public final class Plan {
+public final class Plan implements AlarmNumbers.Sources {
     private final BuildingPlan source;
     private final BagNumbers numbers;
     private final BagMap<DeviceSpec> devices = new BagMap<>();
     private final Map<String, List<String>> namesByCell = new HashMap<>();
     private final Map<Long, Rule> rules = new LinkedHashMap<>();
     private final Map<String, List<String>> letInputs;
+    private final Map<String, AlarmNumbers.Declared> declaredNumbers = new HashMap<>();
     private final Map<List<String>, FarReading> farReadings = new HashMap<>();
     private final Set<String> stores;
     private final Map<String, Derivation> farSchedules = new HashMap<>();
@@ -95,6 +97,11 @@ public final class Plan {
                 .forEach(bag -> farSchedules.put(bag.getName(), Derivations.read(bag.getDerivation())));
         letInputs = source.getLetInputsList().stream()
                 .collect(Collectors.toMap(LetInputs::getRule, LetInputs::getVariablesList));
+        source.getAlarmNumbersList()
+                .forEach(spec -> declaredNumbers.put(
+                        spec.getRule(),
+                        new AlarmNumbers.Declared(
+                                Set.copyOf(spec.getMeasuredList()), Set.copyOf(spec.getNamedList()))));
         source.getFarReadingsList().forEach(far -> farReadings.put(List.of(far.getBag(), far.getPoint()), far));
         limits = source.getLimitsList().stream().collect(Collectors.groupingBy(LimitSpec::getDevice));
         BagMap<Boolean> storeBags = new BagMap<>();
@@ -167,6 +174,23 @@ public final class Plan {
 
     public List<String> letInputs(Rule rule) {
         return letInputs.getOrDefault(rule.name(), List.of());
+    }
+
+    public AlarmNumbers alarmNumbers(Rule rule, int clusterVersion) {
+        return clusterVersion < AlarmKey.NAMES_VERSION
+                ? AlarmNumbers.beforeDeclarations(rule, this)
+                : new AlarmNumbers(rule, this, declaredNumbers.getOrDefault(rule.name(), AlarmNumbers.Declared.NONE));
+    }
+
+    @Override
+    public boolean isWorkedOut(String bag) {
+        return derivations.containsKey(bag) || farReading(bag, "") != null;
+    }
+
+    @Override
+    public boolean isSensorOrActuator(String bag, String point) {
+        PointSpec.Role role = role(bag, Tuple.of(Value.of(point)));
+        return role == PointSpec.Role.SENSOR || role == PointSpec.Role.ACTUATOR || farReading(bag, point) != null;
     }
 
     /** The point of an aggregate is empty. */

@@ -3,6 +3,7 @@ package org.rouse.shard.state;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.AlarmOrBuilder;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
+import org.rouse.rules.AlarmNumbers;
 import org.rouse.rules.AlarmText;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
@@ -69,7 +71,7 @@ public final class RaisedAlarms {
         return !alarm.getCauseEnded() && LASTING_KINDS.contains(alarm.getKind());
     }
 
-    /** Whether it is the one alarm that counts those for which there was no room. */
+    /** Whether it is the one alarm that counted all those for which there was no room, before cluster version 6. */
     public static boolean isOverflow(AlarmOrBuilder alarm) {
         return alarm.getSubject().equals(OVERFLOW.getSubject())
                 && alarm.getText().equals(OVERFLOW.getText());
@@ -148,8 +150,8 @@ public final class RaisedAlarms {
     }
 
     /**
-     * A firing ends only the alarm that an earlier match raised in the same words. It proves nothing about another room's, whose cause the leader
-     * looks at. Cluster version 4 ended them all.
+     * A firing ends only the alarm that an earlier match raised in the same words, or that its own did with another unclear number. It proves nothing
+     * about another room's, whose cause the leader looks at. Cluster version 4 ended them all.
      */
     void raise(Decided decided, Plan plan, int factVersion, ShardState.Listener listener) {
         Decision commit = decided.getDecision();
@@ -157,6 +159,7 @@ public final class RaisedAlarms {
         boolean isOfAMatch = decided.getMark().getMatching();
         List<Long> raised = new ArrayList<>(0);
         List<String> told = new ArrayList<>(0);
+        Set<Long> outgrown = new HashSet<>(0);
         for (Op op : commit.getOpsList()) {
             if (op.getBag().equals(Names.ALARMS)) {
                 Alarm.Builder alarm = Alarm.newBuilder()
@@ -169,18 +172,39 @@ public final class RaisedAlarms {
                 if (isOfAMatch && factVersion >= LIVES_VERSION) {
                     Tuple values = Protos.tuple(op.getEntry().getTuple());
                     Rule rule = plan.rules().get(decided.getMark().getRule());
-                    AlarmNumbers numbers = rule == null ? null : new AlarmNumbers(rule, plan);
+                    AlarmNumbers numbers = rule == null ? null : plan.alarmNumbers(rule, factVersion);
                     if (factVersion >= AlarmKey.DETAILS_VERSION) {
                         alarm.setWording(numbers == null ? alarm.getText() : numbers.wording(values));
                     }
                     String wording = alarm.hasWording() ? alarm.getWording() : AlarmText.wording(values, place -> true);
                     told.add(wording);
-                    joinEarlierFiring(alarm, wording, decided, raised);
-                    if (alarm.hasWording() && numbers != null && numbers.haveAnUnwatchedName(values)) {
-                        noteAReturn(alarm.build(), raised);
+                    if (rule != null
+                            && numbers != null
+                            && !numbers.looseWording(values).equals(numbers.wording(values))) {
+                        UnclearAlarms alike =
+                                new UnclearAlarms(all(), rule, numbers, decided.getMark(), values, raised);
+                        outgrown.addAll(alike.outgrown());
+                        Alarm host = alike.hostFor(alarm.getWording());
+                        if (host == null) {
+                            takeForANewCause(alarm.build());
+                        } else {
+                            alarm.setLatestText(host.getText().equals(alarm.getText()) ? "" : alarm.getText())
+                                    .setText(host.getText())
+                                    .setWording(host.getWording());
+                            if (decided.getIsForANewName() && host.hasAcknowledged()) {
+                                takeForANewCause(host);
+                            }
+                        }
+                    } else {
+                        joinEarlierFiring(alarm, wording, decided, raised);
+                        if (numbers != null
+                                && alarm.hasWording()
+                                && hasReturned(alarm.build(), values, numbers, decided, raised)) {
+                            takeForANewCause(alarm.build());
+                        }
                     }
                 }
-                raised.add(count(alarm.build(), roomFor(commit, plan, factVersion), factVersion));
+                raised.add(count(alarm.build(), roomFor(commit, plan, factVersion), commit.hasRule(), factVersion));
             }
         }
         if (isOfAMatch && !raised.isEmpty() && factVersion >= LIVES_VERSION) {
@@ -189,6 +213,7 @@ public final class RaisedAlarms {
                             && alarm.getSubject().equals(subject)
                             && !raised.contains(alarm.getId())
                             && (factVersion < AlarmKey.DETAILS_VERSION
+                                    || outgrown.contains(alarm.getId())
                                     || told.stream()
                                             .anyMatch(wording -> AlarmText.hasWording(alarm.getText(), wording))),
                     listener);
@@ -226,19 +251,27 @@ public final class RaisedAlarms {
         }
     }
 
-    /** If the rule has told of another name since it raised this alarm, the cause may have ended and returned, so it counts as new. */
-    private void noteAReturn(Alarm given, List<Long> taken) {
+    /** A name that nobody watches may have gone and come back if the rule has told of another since, in its place. */
+    private boolean hasReturned(Alarm given, Tuple values, AlarmNumbers numbers, Decided decided, List<Long> taken) {
+        if (decided.getIsForANewName()) {
+            return numbers.haveAName(values);
+        }
         Alarm known = open.get(AlarmKey.ofRaised(given));
-        if (known != null
+        return known != null
+                && decided.getMark().getOthersCount() == 0
+                && numbers.haveAnUnwatchedName(values)
                 && open.values().stream()
                         .anyMatch(other -> other.getKind().equals(KIND)
                                 && other.getSubject().equals(known.getSubject())
                                 && !taken.contains(other.getId())
-                                && other.getRaisedUs() > known.getRaisedUs())) {
-            open.put(
-                    AlarmKey.ofRaised(known),
-                    known.toBuilder().clearMatchSteadyUs().build());
-        }
+                                && other.getRaisedUs() > known.getRaisedUs());
+    }
+
+    /** If an alarm with that key is open, its next raising calls people again. */
+    private void takeForANewCause(Alarm given) {
+        open.computeIfPresent(
+                AlarmKey.ofRaised(given),
+                (key, known) -> known.toBuilder().clearMatchSteadyUs().build());
     }
 
     private static String textOf(Op op) {
@@ -248,7 +281,11 @@ public final class RaisedAlarms {
     /** A flood of {@code alarm} lines leaves room for the failures of rules, and one of those for internal errors. Gives its id. */
     long raise(Alarm given, int factVersion) {
         Alarm alarm = inThisVersion(given, factVersion);
-        return count(alarm, (factVersion >= 3 && alarm.getKind().equals(ERROR) ? 3 : 2) * MOST, factVersion);
+        return count(
+                alarm,
+                (factVersion >= 3 && alarm.getKind().equals(ERROR) ? 3 : 2) * MOST,
+                !alarm.getKind().equals(ERROR),
+                factVersion);
     }
 
     long lastId() {
@@ -328,11 +365,23 @@ public final class RaisedAlarms {
         put(restored.toBuilder().clearUnconfirmed().clearAcknowledged().build());
     }
 
-    private long count(Alarm given, int room, int factVersion) {
+    /** The site bounds the number of its rules and devices, so each has an alarm of its own for those without room. Clients share one. */
+    private static Alarm overflowFor(Alarm given, boolean isOfTheSite, int factVersion) {
+        if (factVersion < AlarmKey.NAMES_VERSION) {
+            return OVERFLOW;
+        }
+        return Alarm.newBuilder()
+                .setKind(given.getKind())
+                .setSubject(isOfTheSite ? given.getSubject() : Names.ALARMS)
+                .setText("more alarms were raised than the building can keep; the history has them all")
+                .build();
+    }
+
+    private long count(Alarm given, int room, boolean isOfTheSite, int factVersion) {
         boolean fits = given.getKind().equals(Excursions.ALARM_KIND)
                 || open.size() < room
                 || open.containsKey(AlarmKey.ofRaised(given));
-        Alarm cause = fits ? given : OVERFLOW;
+        Alarm cause = fits ? given : overflowFor(given, isOfTheSite, factVersion);
         Alarm known = open.get(AlarmKey.ofRaised(cause));
         Alarm.Builder alarm = known != null
                 ? known.toBuilder()

@@ -264,6 +264,8 @@ final class RecoveryFacts {
                         .setSinceSteadyUs(steadyUs)
                         .setFired(true)
                         .setSignature(fired.getSignature())
+                        .addAllOthers(fired.getOthersList())
+                        .setHandedOver(fired.getHandedOver())
                         .build());
             }
         }

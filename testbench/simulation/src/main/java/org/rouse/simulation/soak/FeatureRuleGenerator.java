@@ -86,11 +86,16 @@ final class FeatureRuleGenerator {
         }
     }
 
+    /** The text decides, and no dice, so that a seed keeps its meaning. Each value is declared alike wherever it stands. */
+    private static String declared(String value) {
+        return value.contains("?x0") ? "measured " + value : value;
+    }
+
     private void action() {
         switch (dice.between(0, 7)) {
             case 0 -> draft.add("set " + draft.store("pile") + " (\"v\", " + draft.value() + ")");
             case 1 -> draft.add(draft.spot(SLOT).line("set", draft.value()));
-            case 2 -> draft.add("alarm \"look\", " + draft.value());
+            case 2 -> draft.add("alarm \"look\", " + declared(draft.value()));
             case 3 -> draft.add("put */* (\"ac0\", " + draft.value() + ") where first = ac0");
             case 4 -> draft.add("none " + dice.pick(randomSite.buildings()) + "/health (_, \"override\")");
             default -> dice.pick(LineGenerator.ACTIONS).accept(draft);

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
+import org.rouse.rules.AlarmNumbers;
 import org.rouse.rules.AlarmText;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
@@ -27,6 +28,8 @@ import org.rouse.verification.history.History;
 
 /** Each alarm that a commit raised is open at the end or was acknowledged, and is counted once for each commit. */
 final class AlarmsKept {
+    private static final int UNANSWERED_CALLS = 3;
+
     private AlarmsKept() {}
 
     static void check(History history, Findings findings) {
@@ -64,7 +67,11 @@ final class AlarmsKept {
                 .filter(alarm -> !alarm.subject().equals(Names.ALARMS))
                 .forEach(alarm -> raised.putIfAbsent(alarm, List.of()));
         raised.forEach((alarm, commits) -> {
-            matches.check(alarm, known, findings);
+            if (isDeclared(history, alarm)) {
+                matches.check(alarm, known, findings);
+            } else {
+                checkCalls(history, alarm, commits, countedUnder, known, findings);
+            }
             long count = counts.getOrDefault(alarm, 0L);
             long sure = commits.stream()
                     .filter(commit -> commit.decidedUs() < history.closingUs())
@@ -77,6 +84,46 @@ final class AlarmsKept {
                         commits.stream().map(Commit::attempt).toList());
             }
         });
+    }
+
+    /** Whether the site says of each number in the rule's alarms that it measures, unless it surely names. */
+    private static boolean isDeclared(History history, Alarm alarm) {
+        Rule rule = history.rule(alarm.subject());
+        if (rule == null) {
+            return true;
+        }
+        Set<String> measured = history.scenario().site().alarmNumbers().of(rule).measured();
+        return AlarmNumbers.linesOf(rule).stream().allMatch(fields -> IntStream.range(0, fields.size())
+                .allMatch(place -> measured.containsAll(fields.get(place).variables()) || names(history, rule, place)));
+    }
+
+    /** A number that the site has not declared joins another's alarm only once three values have had their own. */
+    private static void checkCalls(
+            History history,
+            Alarm first,
+            List<Commit> commits,
+            Map<Alarm, Alarm> countedUnder,
+            KnownAlarms known,
+            Findings findings) {
+        Rule rule = requireNonNull(history.rule(first.subject()));
+        if (!history.scenario().site().alarmNumbers().of(rule).measured().isEmpty()
+                || !known.answered(first.building())) {
+            return;
+        }
+        commits.stream()
+                .filter(commit -> commit.decidedUs() < history.closingUs())
+                .flatMap(commit -> commit.ops().stream())
+                .filter(op -> op.bag().equals(Names.ALARMS))
+                .map(op -> new Alarm(
+                        first.building(), first.kind(), first.subject(), AlarmText.of(requireNonNull(op.tuple()))))
+                .filter(alarm -> first.equals(countedUnder.get(alarm)))
+                .distinct()
+                .limit(UNANSWERED_CALLS)
+                .filter(alarm -> !known.ofKind(KnownAlarms.RAISED).containsKey(alarm))
+                .forEach(alarm -> findings.add(
+                        "the text " + Names.quoted(alarm.text()) + " of " + alarm.subject()
+                                + " has no alarm of its own, and the site does not say that its number measures",
+                        commits.stream().map(Commit::attempt).toList()));
     }
 
     /** A match adds its later readings to the alarm that it first raised, so texts that differ only in measurements are counted together. {@link AlarmOfAMatch} tells them apart. */
@@ -99,15 +146,21 @@ final class AlarmsKept {
 
     /** Whether the manual surely gives each number at this place of the rule's alarms an alarm of its own. */
     private static boolean names(History history, Rule rule, int place) {
-        List<List<Expression>> alarms = rule.lines().stream()
-                .filter(line -> Names.ALARMS.equals(line.bag()))
-                .map(Line::expressions)
-                .toList();
+        List<List<Expression>> alarms = AlarmNumbers.linesOf(rule);
         if (alarms.size() != 1 || place >= alarms.get(0).size()) {
             return false;
         }
         Set<String> variables = alarms.get(0).get(place).variables();
+        AlarmNumbers.Declared declared =
+                history.scenario().site().alarmNumbers().of(rule);
+        if (!variables.isEmpty() && declared.named().containsAll(variables)) {
+            return true;
+        }
         return !variables.isEmpty()
+                && Collections.disjoint(variables, declared.measured())
+                && rule.lines().stream()
+                        .flatMap(line -> line.expressions().stream())
+                        .noneMatch(AlarmsKept::compares)
                 && rule.lines().stream()
                         .filter(line ->
                                 !(line instanceof Line.Put) && !Collections.disjoint(line.variables(), variables))
@@ -121,6 +174,12 @@ final class AlarmsKept {
     private static boolean asksForAName(History history, String bag, Condition test) {
         boolean isStored = history.device(bag) == null && !bag.equals(Names.CLOCK) && !StoreBag.isMadeUp(bag);
         return (test instanceof Condition.Compare compare && compare.relation() == Relation.NOT_EQUAL)
-                || (isStored && AlarmText.mayAskForAName(test));
+                || (isStored && (test.equals(Condition.ANY) || AlarmText.mayAskForAName(test)));
+    }
+
+    private static boolean compares(Expression expression) {
+        return expression instanceof Expression.Operation operation
+                && (operation.operator().relation() != null
+                        || operation.operands().stream().anyMatch(AlarmsKept::compares));
     }
 }

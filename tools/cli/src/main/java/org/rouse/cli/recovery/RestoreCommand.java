@@ -30,6 +30,14 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--yes", description = "Needed if the cluster has a site: its bags are lost and its rules stop.")
     private boolean yes;
 
+    // Lets a backup from before cluster version 5 be restored though it uses then. The gain was not measured. It is off
+    // because stages that were waiting move at once at the resume. Turn it on when there is no newer backup, and check
+    // the outputs first. See journal/bug-old-backup-runs-stages-at-once.md.
+    @Option(
+            names = "--stages-at-once",
+            description = "Accept an old backup whose waiting stages will not keep their order.")
+    private boolean stagesAtOnce;
+
     @Mixin
     private WhyOption why;
 
@@ -50,7 +58,7 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         Maintenance maintenance = why.client(cluster).maintenance();
         output.progress("Restoring. If this fails, 'rouse status' shows which buildings it has left paused.");
-        List<Paused> paused = maintenance.restore(file, lacks -> {
+        List<Paused> paused = maintenance.restore(file, stagesAtOnce, lacks -> {
             if (!lacks.isEmpty()) {
                 output.progress(
                         "This backup does not hold " + String.join(", ", lacks)

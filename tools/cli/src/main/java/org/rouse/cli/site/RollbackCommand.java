@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 public final class RollbackCommand implements Callable<Integer> {
     private static final String BACK_TO = "back to version ";
-    private static final Pattern OF_A_ROLLBACK = Pattern.compile(BACK_TO + "([0-9]+)");
+    private static final Pattern OF_A_ROLLBACK = Pattern.compile(BACK_TO + "([0-9]{1,18})");
 
     @Parameters(arity = "0..1", paramLabel = "VERSION", description = "Else the one before the present.")
     private @Nullable Long version;
@@ -61,12 +61,12 @@ public final class RollbackCommand implements Callable<Integer> {
             throw Exit.badInput("the cluster has no earlier version of the site");
         }
         SiteVersion last = versions.get(versions.size() - 1);
-        Matcher earlier = OF_A_ROLLBACK.matcher(last.why());
-        if (version == null && earlier.lookingAt()) {
+        long undone = rollbackTarget(last);
+        if (version == null && undone != 0) {
             // A rollback whose answer was lost, or that has yet to reach a site, is likely to be run again.
             throw Exit.badInput(
                     "version " + last.version() + " is itself a rollback, so name the version: 'rouse rollback "
-                            + earlier.group(1) + "' makes sure of it, and 'rouse rollback "
+                            + undone + "' makes sure of it, and 'rouse rollback "
                             + versions.get(versions.size() - 2).version() + "' brings back what it undid");
         }
         long wanted =
@@ -87,5 +87,15 @@ public final class RollbackCommand implements Callable<Integer> {
                 applied,
                 () -> "Version " + applied.version() + " is in force, with the files of version " + wanted + ".");
         return Exit.FINE;
+    }
+
+    /** Zero if it is no rollback. Of a version from before cluster version 6, only its reason tells. */
+    private static long rollbackTarget(SiteVersion kept) {
+        Long logged = kept.rollbackTo();
+        if (logged != null) {
+            return logged;
+        }
+        Matcher told = OF_A_ROLLBACK.matcher(kept.why());
+        return told.lookingAt() ? Long.parseLong(told.group(1)) : 0;
     }
 }

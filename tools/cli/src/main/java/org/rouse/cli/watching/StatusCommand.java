@@ -140,6 +140,17 @@ public final class StatusCommand implements Callable<Integer> {
         if (alarms.size() > ALARMS_SHOWN) {
             notes.append("\n" + Output.count(alarms.size() - ALARMS_SHOWN, "more alarm") + "; --json lists them");
         }
+        List<Status.BlockedRule> blocked = status.buildings().stream()
+                .flatMap(building ->
+                        Objects.requireNonNullElse(building.blockedRules(), List.<Status.BlockedRule>of()).stream())
+                .toList();
+        blocked.stream()
+                .limit(ALARMS_SHOWN)
+                .forEach(rule -> notes.append("\nBlocked: " + rule.rule() + " (" + rule.cause() + ")"));
+        if (blocked.size() > ALARMS_SHOWN) {
+            notes.append(
+                    "\n" + Output.count(blocked.size() - ALARMS_SHOWN, "more blocked rule") + "; --json lists them");
+        }
         return notes.isEmpty() ? "" : "\n" + notes;
     }
 }

@@ -83,6 +83,6 @@ class AlarmWatchTest {
                 .toList();
         return new Status.Building(
                 name, null, false, false, List.of(), leader, null, term, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, null, null,
-                null, alarms, List.of(), List.of());
+                null, alarms, List.of(), List.of(), List.of());
     }
 }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
@@ -38,6 +39,7 @@ public final class Matcher {
     private final Consumer<DeadEnd> deadEnds;
     private final Map<String, Value> bindings;
     private final List<Effect> effects = new ArrayList<>();
+    private Predicate<Map<String, Value>> isEnough = solution -> true;
     private int skip;
     private int tries;
     private int work;
@@ -85,6 +87,13 @@ public final class Matcher {
         return new Matcher(lines, bound, bags, skip, deadEnds).result(true);
     }
 
+    /** Shows the bindings of each solution, oldest first, until {@code isEnough} says so. Gives that solution, or how the search ended without it. */
+    public static Result solveUntil(List<Line> lines, Bags bags, Predicate<Map<String, Value>> isEnough) {
+        Matcher matcher = new Matcher(lines, Map.of(), bags, 0, end -> {});
+        matcher.isEnough = isEnough;
+        return matcher.result(false);
+    }
+
     private Result result(boolean endsAtAFault) {
         if (run(endsAtAFault)) {
             return new Solution(effects, bindings);
@@ -99,7 +108,7 @@ public final class Matcher {
             if (index < lines.size()) {
                 furthest = Math.max(furthest, index);
                 path.push(new Step(index));
-            } else if (skip-- == 0) {
+            } else if (skip-- <= 0 && isEnough.test(bindings)) {
                 return true;
             }
             while (!path.isEmpty() && !path.element().meetAnotherWay()) {

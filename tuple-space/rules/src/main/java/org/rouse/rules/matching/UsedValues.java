@@ -30,6 +30,18 @@ public final class UsedValues {
         rule.courses().forEach(course -> course.forEach(this::add));
     }
 
+    /** The variables of {@code when} that the actions name, in the order of a mark's signature. */
+    public static List<String> variablesOf(Rule rule) {
+        Set<String> inActions = new HashSet<>();
+        rule.courses().forEach(course -> course.forEach(line -> inActions.addAll(line.variables())));
+        return rule.when().stream()
+                .filter(line -> line instanceof Line.Seek seek && seek.verb() != Line.Verb.NONE)
+                .flatMap(line -> line.variables().stream())
+                .filter(inActions::contains)
+                .distinct()
+                .toList();
+    }
+
     /** Whether the actions get the same from two sets of bindings. */
     public boolean areSame(Map<String, Value> one, Map<String, Value> other, List<String> letInputs) {
         return Stream.concat(
