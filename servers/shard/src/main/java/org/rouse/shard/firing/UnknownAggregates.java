@@ -28,11 +28,11 @@ final class UnknownAggregates {
     private final LeaderContext context;
     private final List<String> aggregates;
 
-    /** Those that went unwatched in a match that had fired, or may have. */
+    /** Those that are unwatched in a match that has fired. */
     private List<String> unwatched = List.of();
 
-    /** Whether this leader knows that no match had fired when they lost their values. */
-    private boolean wasIdle;
+    private List<String> inDoubt = List.of();
+    private boolean endsTheMatch;
 
     UnknownAggregates(Trigger trigger, LeaderContext context, List<String> watched) {
         this.trigger = trigger;
@@ -46,16 +46,11 @@ final class UnknownAggregates {
             return false;
         }
         Mark mark = context.state().mark(trigger.id);
-        boolean hasFired = mark != null && mark.getFired();
-        if (isSafety()) {
-            followDoubt(matches, hasFired, mark != null && mark.getMayPredateRestore());
-            return false;
-        }
         Pause pause = context.state().epoch().pause();
-        if (pause != null && pause.hasLoadedSteadyUs() && Lists.any(aggregates, context.plan()::owns)) {
+        if (!isSafety() && pause != null && pause.hasLoadedSteadyUs() && Lists.any(aggregates, context.plan()::owns)) {
             return true;
         }
-        if (!matches && hasFired) {
+        if (!matches && mark != null && mark.getFired()) {
             List<String> unknown = new ArrayList<>(showing(UNWATCHED));
             unwatched = unwatched.isEmpty() ? List.copyOf(unknown) : unwatched;
             unknown.addAll(showing(List.of(Aggregate.AFTER_A_PAUSE)));
@@ -63,7 +58,9 @@ final class UnknownAggregates {
                 return true;
             }
         }
-        if (matches && !unwatched.isEmpty()) {
+        if (isSafety()) {
+            followDoubt(matches, mark != null && mark.getMayPredateRestore());
+        } else if (matches && !unwatched.isEmpty()) {
             String why = "the match before it may have ended while " + FailureLog.wentUnheard(unwatched);
             trigger.firings.failures.mayHaveMissed(trigger.rule, why, unwatched, true);
         }
@@ -71,27 +68,35 @@ final class UnknownAggregates {
         return false;
     }
 
+    /** True once, when a {@code safety} rule is to take the match that stands for a new one. */
+    boolean takeEnd() {
+        boolean ends = endsTheMatch;
+        endsTheMatch = false;
+        return ends;
+    }
+
     /** The aggregates for whose sake the next commit may be a repeat. */
     List<String> inDoubt() {
-        return isSafety() ? unwatched : List.of();
+        return inDoubt;
     }
 
     void committed() {
-        unwatched = inDoubt().isEmpty() ? unwatched : List.of();
-        wasIdle = false;
+        inDoubt = List.of();
     }
 
     /** After a restore the lost cluster may have fired for the match, whatever the backup says. */
-    private void followDoubt(boolean matches, boolean hasFired, boolean isLoggedAsDoubt) {
-        List<String> unknown = showing(wasIdle ? List.of(Aggregate.AFTER_A_RESTORE) : UNWATCHED);
-        if (!unknown.isEmpty()) {
-            unwatched = unknown;
-        } else if (!matches) {
-            unwatched = List.of();
-        } else if (unwatched.isEmpty() && isLoggedAsDoubt) {
-            unwatched = aggregates;
+    private void followDoubt(boolean matches, boolean isLoggedAsDoubt) {
+        List<String> restored = showing(List.of(Aggregate.AFTER_A_RESTORE));
+        if (matches && !unwatched.isEmpty()) {
+            inDoubt = unwatched;
+            endsTheMatch = true;
+        } else if (!restored.isEmpty()) {
+            inDoubt = restored;
+        } else if (!matches && showing(UNWATCHED).isEmpty()) {
+            inDoubt = List.of();
+        } else if (inDoubt.isEmpty() && isLoggedAsDoubt) {
+            inDoubt = aggregates;
         }
-        wasIdle = unwatched.isEmpty() && !(matches && hasFired);
     }
 
     /** Whether the lines are met that need nothing of these bags. */

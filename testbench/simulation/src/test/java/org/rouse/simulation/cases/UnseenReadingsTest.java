@@ -1,6 +1,7 @@
 package org.rouse.simulation.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -39,10 +40,10 @@ class UnseenReadingsTest {
     void aWipedSensorsOldValueMakesNoSureMiss(String sensor) {
         Played played = wipedBehindADeadGateway(sensor)
                 .device("a/door", "sensor", "0")
-                .rules("rule open; when for 20s; rd a/door (\"v\", 1); rd " + sensor
+                .rules("rule open; when for 5s; rd a/door (\"v\", 1); rd " + sensor
                         + " (\"w\", 1); do; put a/fan (\"v\", 2); end")
-                .sample(27_000, "a/door", 1, "")
-                .sample(55_000, "a/door", 0, "")
+                .sample(23_500, "a/door", 1, "")
+                .sample(29_500, "a/door", 0, "")
                 .play(150);
 
         assertThat(played.attempts("open")).allMatch(attempt -> attempt.doubt().mayHaveMissed());
@@ -52,10 +53,10 @@ class UnseenReadingsTest {
     @ValueSource(strings = {"a/room", "b/room"})
     void aTimerCountsFromAWipedSensorsFirstReading(String sensor) {
         Played played =
-                wipedBehindADeadGateway(sensor).sample(58_000, sensor, "w", 1).play(150);
+                wipedBehindADeadGateway(sensor).sample(29_000, sensor, "w", 1).play(150);
 
         assertThat(played.commits("r")).singleElement().satisfies(commit -> assertThat(commit.decidedUs())
-                .isBetween(78_000_000L, 100_000_000L));
+                .isBetween(34_000_000L, 60_000_000L));
     }
 
     /** restart-of-one-alternative-raises-a-doubt, from soak seed 86012289. */
@@ -100,19 +101,38 @@ class UnseenReadingsTest {
                 .mayHaveMissed());
     }
 
-    /** The sensor's boot is dated by its event, and its first reading by its join, 35 s later. Its match ends before either. */
+    @ParameterizedTest
+    @ValueSource(strings = {"normal", "safety"})
+    void anAggregateThatLosesItsSensorForAWhilePutsItsMatchInDoubt(String priority) {
+        Played played = new Stage(folder)
+                .device("a/stat", "sensor", "0")
+                .actuators("a/fan")
+                .rules("rule r; priority " + priority
+                        + "; when; let ?t = max of a/stat* (\"v\"); if ?t > 25; do; put a/fan (\"v\", 1); end")
+                .sample(10_000, "a/stat", 30, "")
+                .fault("at: 20s, do: jam, target: device a/stat, for: 60s")
+                .request(25_000, "call", 5_000, "rd a/stat (\"v\", _)")
+                .play(300);
+
+        assertThat(played.attempts("r"))
+                .extracting(attempt -> attempt.doubt().mayBeRepeat(), attempt -> attempt.doubt()
+                        .mayHaveMissed())
+                .containsExactly(tuple(false, false), tuple(priority.equals("safety"), priority.equals("normal")));
+    }
+
+    /** The sensor's boot is dated by its event, and its first reading by its join, some 8 s later. Its match ends before either. */
     private Stage wipedBehindADeadGateway(String sensor) {
         return new Stage(folder)
                 .eventLasting(sensor, 600)
                 .withSensor(sensor, "w")
                 .actuators("a/fan")
                 .rules("bag a/mode holds (1)")
-                .rules("rule r; when for 20s; rd a/mode (1); rd " + sensor
+                .rules("rule r; when for 5s; rd a/mode (1); rd " + sensor
                         + " (\"w\", 1); do; put a/fan (\"v\", 1); end")
-                .sample(15_000, sensor, "w", 1)
-                .fault("at: 19s, do: kill, target: gateway a/gw, for: 41s")
+                .sample(16_000, sensor, "w", 1)
+                .fault("at: 19s, do: kill, target: gateway a/gw, for: 11s")
                 .fault("at: 20s, do: wipe, target: device " + sensor + ", for: 1s")
                 .sample(22_000, sensor, "w", 0)
-                .sample(25_000, sensor, 7, "");
+                .sample(23_000, sensor, 7, "");
     }
 }

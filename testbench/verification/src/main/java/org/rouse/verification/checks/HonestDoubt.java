@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.FaultLine;
+import org.rouse.rules.Aggregate;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
@@ -178,6 +179,7 @@ final class HonestDoubt {
         if (device == null) {
             return nodeFaults.touches(sinceUs, untilUs)
                     || Names.isBuiltIn(bag)
+                    || sensorsOf(bag).anyMatch(sensor -> wasUnheard(sensor, fromUs, untilUs))
                     || history.scenario().settings().wire().loss() > 0;
         }
         return silences.touch(device, sinceUs, untilUs)
@@ -189,6 +191,14 @@ final class HonestDoubt {
                         .union(history.outages().ofGateways(device))
                         .union(nodeFaults)
                         .touches(sinceUs, untilUs);
+    }
+
+    /** None, unless the bag is an aggregate's. */
+    private Stream<String> sensorsOf(String bag) {
+        return history.scenario().site().bags().stream()
+                .flatMap(each -> each.name().equals(bag) && each.derivation() instanceof Aggregate aggregate
+                        ? aggregate.devices().stream()
+                        : Stream.empty());
     }
 
     /** A rule that matches again just after a break does not wait to hear whether another alternative filled it, as an unheard one may have. */
