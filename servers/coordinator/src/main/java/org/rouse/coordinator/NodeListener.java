@@ -1,6 +1,7 @@
 package org.rouse.coordinator;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
@@ -10,6 +11,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.ShardHost;
 import org.rouse.shard.proto.StaleVote;
+import org.rouse.shard.state.ShardState;
 
 /** Hears what a node's shards apply, on every replica and again at a replay. Each shard calls on its own loop. */
 public interface NodeListener {
@@ -21,6 +23,9 @@ public interface NodeListener {
 
     /** See {@link ShardHost#applied}. */
     default void applied(String building, long index, byte[] entry, Supplier<ReplicaContents> contents) {}
+
+    /** See {@link ShardHost#appliedOwn}. */
+    default void appliedOwn(String building, ShardState committed, Supplier<Optional<ShardState>> leaders) {}
 
     /** See {@link ShardHost#staleVote}. */
     default void staleVote(StaleVote stale) {}

@@ -1,6 +1,7 @@
 package org.rouse.coordinator;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.proto.CatalogRequest;
@@ -18,6 +19,7 @@ import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.ShardHost;
 import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.state.HeapLimits;
+import org.rouse.shard.state.ShardState;
 
 /** What a node gives its shards, and the way by which their news reaches its listener. */
 final class NodeShardHost implements ShardHost {
@@ -142,6 +144,11 @@ final class NodeShardHost implements ShardHost {
     @Override
     public void applied(String building, long index, byte[] entry, Supplier<ReplicaContents> contents) {
         listener.applied(building, index, entry, contents);
+    }
+
+    @Override
+    public void appliedOwn(String building, ShardState committed, Supplier<Optional<ShardState>> leaders) {
+        listener.appliedOwn(building, committed, leaders);
     }
 
     @Override

@@ -203,7 +203,7 @@ final class CommittedState implements ShardState.Listener {
         MachineImage answers = version >= KeyBook.ON_DISK_SINCE_VERSION ? keys.image() : keys.imageWithoutFiles();
         chunks.addAll(answers.chunks());
         return () -> {
-            chunks.addAll(1, List.of(unsafeWrap(plan.bytes()), unsafeWrap(stateSnapshot.encode())));
+            chunks.addAll(1, List.of(unsafeWrap(plan.bytes()), unsafeWrap(stateSnapshot.encode(header.getFormat()))));
             return new MachineImage(chunks, answers.files());
         };
     }
@@ -211,7 +211,7 @@ final class CommittedState implements ShardState.Listener {
     ReplicaContents contents() {
         return ReplicaContents.of(
                 state.plan().source().getVersion(),
-                parse(StateImage.parser(), new StateSnapshot(state).encode()),
+                parse(StateImage.parser(), new StateSnapshot(state).encode(version)),
                 keys.answers());
     }
 

@@ -3,6 +3,7 @@ package org.rouse.shard;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ import org.rouse.shard.proto.PeerBatch;
 import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.proto.TookOver;
 import org.rouse.shard.recovery.RecoveryOrder;
+import org.rouse.shard.state.ShardState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,6 +81,14 @@ final class LeaderRunner {
     boolean isServing() {
         ShardLeader leading = leader;
         return leading != null && leading.isServing();
+    }
+
+    /** The leader's state, if that has no fact after the oldest entry that it has yet to hear committed. */
+    Optional<ShardState> stateAtOldestProposal() {
+        return Optional.ofNullable(leader)
+                .filter(leading ->
+                        leading.isServing() && leading.context().log().endsWithOldestProposal())
+                .map(leading -> leading.context().state());
     }
 
     void open(

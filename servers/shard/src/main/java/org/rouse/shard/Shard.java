@@ -252,6 +252,7 @@ public final class Shard implements Replica.Machine {
             host.beforeTelling();
         }
         if (own != null) {
+            host.appliedOwn(building, committedState.state(), runner::stateAtOldestProposal);
             runner.tell(ShardLeader::entryCommitted);
         }
         committedState.recent().publish();

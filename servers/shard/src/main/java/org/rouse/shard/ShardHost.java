@@ -1,6 +1,7 @@
 package org.rouse.shard;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
@@ -75,6 +76,12 @@ public interface ShardHost {
 
     /** This replica has applied an entry. Its {@code contents} are dear, and can be had only during the call. */
     default void applied(String building, long index, byte[] entry, Supplier<ReplicaContents> contents) {}
+
+    /**
+     * This replica has applied an entry that it proposed as the leader. {@code leaders} gives the leader's own state, unless that has
+     * later facts. It can be asked only during the call, and only by a host whose loops share a thread. Both states must only be read.
+     */
+    default void appliedOwn(String building, ShardState committed, Supplier<Optional<ShardState>> leaders) {}
 
     /** This replica has applied a fact, which is the smallest step that its state takes. The state must only be read. */
     default void factApplied(ShardState committed) {}

@@ -11,6 +11,7 @@ import org.rouse.device.commit.Start;
 import org.rouse.device.commit.Verdict;
 import org.rouse.device.commit.Voter;
 import org.rouse.device.firmware.HoldTimers;
+import org.rouse.device.firmware.LateHolds;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Lock;
 import org.rouse.device.memory.Memory;
@@ -38,6 +39,7 @@ final class BenchFirmware {
     private final Voter voter;
     private final Sampler sampler;
     private final HoldTimers holdTimers;
+    private final LateHolds lateHolds;
     private final NavigableMap<Long, Prepare> asked = new TreeMap<>();
     private long reported;
     private Loop.@Nullable Timer timer;
@@ -52,6 +54,7 @@ final class BenchFirmware {
         voter = new Voter(memory, chassis, ops -> chassis.isFit(), owed::has);
         sampler = new Sampler(chassis, memory, chassis, voter, owed);
         holdTimers = new HoldTimers(chassis, memory, chassis, sampler);
+        lateHolds = new LateHolds(chassis, memory, sampler);
         reported = memory.backlog().newest();
     }
 
@@ -120,6 +123,7 @@ final class BenchFirmware {
         if (memory.isBlank()) {
             return;
         }
+        lateHolds.tick();
         holdTimers.tick();
         sampler.tick();
         report();

@@ -41,6 +41,10 @@ final class TestNames {
             "waiting",
             "throttled",
             "overflow",
+            "hold-ended",
+            "dropped",
+            "exempted",
+            "latched",
             "apart",
             "battery");
 

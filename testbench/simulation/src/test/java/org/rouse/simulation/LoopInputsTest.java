@@ -85,6 +85,25 @@ class LoopInputsTest {
     }
 
     @Test
+    void aWaitingStepAtItsLimitIsWorkedOutAgainIfOnlyItsIntegralChanges() {
+        commit("put b1/door ('mode', 0)");
+        apply("rule r; every 1s; deadline 25s; do; rd b1/door ('mode', ?error)"
+                + "; let ?x = pi(?error, gain 1, integral 1s, min 0, max 100); put b1/fan ('speed', ?x); end");
+        commit("hold b1/fan ('speed', 0); put b1/door ('mode', 60)");
+        shop.pass(2);
+
+        commit("put b1/door ('mode', 100); release b1/fan ('speed')");
+        shop.pass(2);
+        commit("put b1/door ('mode', 0)");
+        shop.pass(3);
+
+        assertThat(shop.moves()).contains("b1/fan 100");
+        assertThat(shop.tuples("b1/fan"))
+                .as("an output that is its integral alone")
+                .contains("(\"speed\", 0)");
+    }
+
+    @Test
     void aStepThatIsWorkedOutAgainDoesNotUndoASafetyPut() {
         commit("hold b1/fan ('speed', 0); put b1/door ('mode', 80)");
         apply(

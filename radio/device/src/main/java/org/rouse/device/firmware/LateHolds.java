@@ -19,7 +19,7 @@ import org.rouse.wire.Op;
  *
  * <p>The beginning of a long hold is always reported, since a power cut can put off the acknowledgement that the shard would count from.
  */
-final class LateHolds {
+public final class LateHolds {
     private static final long PROMPT_US = 500 * Uptime.MS;
 
     private final BoardServices board;
@@ -29,7 +29,7 @@ final class LateHolds {
     private final Map<Long, Long> lockedUsByNumber = new HashMap<>(0);
 
     /** A lock from before the power cut may be of any age. */
-    LateHolds(BoardServices board, Memory memory, Sampler sampler) {
+    public LateHolds(BoardServices board, Memory memory, Sampler sampler) {
         this.board = board;
         this.memory = memory;
         this.sampler = sampler;
@@ -37,7 +37,7 @@ final class LateHolds {
     }
 
     /** After each turn's changes. */
-    void tick() {
+    public void tick() {
         if (!lockedUsByNumber.isEmpty()) {
             for (Change.Holding hold : memory.holds().all()) {
                 Long lockedUs = lockedUsByNumber.get(DeviceTupleIds.partNumber(hold.id()));

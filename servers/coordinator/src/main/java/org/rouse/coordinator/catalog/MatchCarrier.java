@@ -44,7 +44,7 @@ final class MatchCarrier {
         this.refusal = refusal;
         changes.forEach(change -> this.changes.put(change.after().getBuilding(), change));
         boolean isPossible = clusterVersion >= RuleSuccessors.VERSION;
-        inheritances = isPossible ? successors.inheritances() : new TreeMap<>();
+        inheritances = isPossible ? successors.inheritances(clusterVersion) : new TreeMap<>();
         successors.same().forEach((rule, heir) -> {
             if (isPossible && !rule.home().equals(heir.home())) {
                 unasked.computeIfAbsent(rule.home(), any -> new LinkedHashMap<>())

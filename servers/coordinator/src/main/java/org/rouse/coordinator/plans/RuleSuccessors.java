@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Inheritance;
+import org.rouse.messages.proto.SafetyRule;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
@@ -37,6 +38,7 @@ public final class RuleSuccessors {
     /** The cluster version from which a renamed or moved rule keeps its match. */
     public static final int VERSION = 5;
 
+    private final List<BuildingPlan> plansBefore;
     private final RuleShapes before;
     private final RuleShapes after;
     private final Map<PlannedRule, Rule> parsed = new HashMap<>();
@@ -55,6 +57,7 @@ public final class RuleSuccessors {
     private final Map<String, String> renamedBags = new TreeMap<>();
 
     public RuleSuccessors(List<PlanChange> changes) {
+        plansBefore = changes.stream().map(PlanChange::before).toList();
         Map<String, String> renames = new HashMap<>();
         for (PlanChange change : changes) {
             renames.putAll(change.deviceSuccessors().renames());
@@ -235,7 +238,7 @@ public final class RuleSuccessors {
     }
 
     /** By building, what its shard is to move to new names. That leaves out the rules that change their homes. */
-    public Map<String, Inheritance.Builder> inheritances() {
+    public Map<String, Inheritance.Builder> inheritances(int clusterVersion) {
         Map<String, Inheritance.Builder> byBuilding = new TreeMap<>();
         Function<String, Inheritance.Builder> of =
                 building -> byBuilding.computeIfAbsent(building, any -> Inheritance.newBuilder());
@@ -257,6 +260,16 @@ public final class RuleSuccessors {
                 of.apply(Names.building(bag)).addBagsBuilder().setFrom(former).setTo(bag);
             }
         });
+        Map<String, String> newNames = clusterVersion >= 6 ? newNames() : Map.of();
+        for (BuildingPlan plan : plansBefore) {
+            plan.getSafetyRulesList().stream()
+                    .map(SafetyRule::getName)
+                    .filter(newNames::containsKey)
+                    .forEach(rule -> of.apply(plan.getBuilding())
+                            .addSafetyRulesBuilder()
+                            .setFrom(rule)
+                            .setTo(newNames.get(rule)));
+        }
         return byBuilding;
     }
 

@@ -247,6 +247,11 @@ public final class Proposals {
                 .orElse(decision);
     }
 
+    /** Whether every fact that has yet to commit is in the oldest proposed entry. */
+    public boolean endsWithOldestProposal() {
+        return !proposed.isEmpty() && proposed.getFirst().entry.getFactsCount() == uncommittedFacts;
+    }
+
     public boolean hasRoom() {
         return uncommittedFacts < MOST_UNCOMMITTED_FACTS;
     }

@@ -35,6 +35,8 @@ public final class DeviceState {
     boolean awaitsHandover;
     long loggedSample;
     long sampledUs;
+    boolean looselyDated;
+    long lateByUs;
     Sample.Kind condition = Sample.Kind.FIT;
     long diagnosedUs;
     boolean silentBeforeMark;
@@ -69,10 +71,7 @@ public final class DeviceState {
     @Nullable
     SkippedReadings skipped;
 
-    /** These three are for a leader's rules, which read them as it logs the fact. They are in no snapshot. */
-    boolean looselyDated;
-
-    long lateByUs;
+    /** This too is for a leader's rules, and in no snapshot. */
     long lastExpired;
 
     final TreeMap<Long, PendingPart> pending = new TreeMap<>();
@@ -108,6 +107,8 @@ public final class DeviceState {
         awaitsHandover = other.awaitsHandover;
         loggedSample = other.loggedSample;
         sampledUs = other.sampledUs;
+        looselyDated = other.looselyDated;
+        lateByUs = other.lateByUs;
         condition = other.condition;
         diagnosedUs = other.diagnosedUs;
         silentBeforeMark = other.silentBeforeMark;
@@ -141,6 +142,8 @@ public final class DeviceState {
         awaitsHandover = image.getAwaitsHandover();
         loggedSample = image.getLoggedSample();
         sampledUs = image.getSampledSteadyUs();
+        looselyDated = !image.hasLooselyDated() || image.getLooselyDated();
+        lateByUs = image.getLateByUs();
         condition =
                 image.hasCondition() ? image.getCondition() : image.getUnfit() ? Sample.Kind.UNFIT : Sample.Kind.FIT;
         diagnosedUs = image.getDiagnosedSteadyUs();
@@ -167,7 +170,7 @@ public final class DeviceState {
         image.getEventsList().forEach(event -> expiries.put(event.getId(), event.getExpiresSteadyUs()));
     }
 
-    DeviceImage image(String name) {
+    DeviceImage image(String name, int clusterVersion) {
         DeviceImage.Builder image = DeviceImage.newBuilder()
                 .setName(name)
                 .setIncarnation(incarnation)
@@ -192,6 +195,9 @@ public final class DeviceState {
                 .setFitting(fitting)
                 .addAllUnreadable(unreadable)
                 .addAllPending(pending.values());
+        if (clusterVersion >= 6) {
+            image.setLooselyDated(looselyDated).setLateByUs(lateByUs);
+        }
         if (heardInPause != null) {
             image.setHeardInPause(heardInPause);
         }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rouse.messages.proto.BuildingPlan;
@@ -66,6 +67,7 @@ public final class Inheritances {
             state.pasts.keepOnly(untouched);
         }
         followArrivals(state, inheritance, next);
+        renameSafetyRules(state, inheritance);
         // The leader dates them in the same entry.
         inheritance.getArrivalsList().stream()
                 .filter(RuleProgress::hasRestedForUs)
@@ -88,6 +90,21 @@ public final class Inheritances {
                     && !Lists.any(rule.when(), line -> line.is(Line.Verb.GET))) {
                 state.arrivedRules.add(arrival.getRule());
             }
+        }
+    }
+
+    /** Interlocks exempt, and other rules reset, a {@code safety} rule's work under the name that the rule has now. */
+    private static void renameSafetyRules(ShardState state, Inheritance inheritance) {
+        Map<String, String> newNames = new HashMap<>();
+        inheritance.getSafetyRulesList().forEach(rule -> newNames.put(rule.getFrom(), rule.getTo()));
+        UnaryOperator<String> newName = rule -> newNames.getOrDefault(rule, rule);
+        state.staged.renameSafetyRules(newName);
+        for (DeviceState device : state.devices.values()) {
+            device.safetyCommands = device.safetyCommands.stream()
+                    .map(latch -> latch.toBuilder()
+                            .setRule(newName.apply(latch.getRule()))
+                            .build())
+                    .toList();
         }
     }
 

@@ -3,6 +3,7 @@ package org.rouse.shard.state;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.rouse.shard.proto.RulePast;
 import org.rouse.shard.proto.RulePast.Step;
@@ -55,6 +56,10 @@ public final class RulePasts {
         return past == null ? RulePast.getDefaultInstance() : past.whole().build();
     }
 
+    public List<RulePast> all() {
+        return byRule.values().stream().map(past -> past.whole().build()).toList();
+    }
+
     void extend(RulePast news) {
         byRule.compute(
                 news.getRule(), (rule, before) -> new Past(news, before == null ? NO_STEPS : before.stepsByLine));
@@ -76,7 +81,7 @@ public final class RulePasts {
     }
 
     void writeTo(StateImage.Builder image) {
-        byRule.values().forEach(past -> image.addPasts(past.whole()));
+        image.addAllPasts(all());
     }
 
     void readFrom(StateImage image) {

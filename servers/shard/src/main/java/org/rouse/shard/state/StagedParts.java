@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
@@ -356,6 +357,13 @@ public final class StagedParts {
             moved.getOpsBuilderList().forEach(op -> op.setBag(bag));
             add(moved.build());
         }
+    }
+
+    void renameSafetyRules(UnaryOperator<String> newName) {
+        byBag.values()
+                .forEach(parts -> parts.replaceAll(part -> part.toBuilder()
+                        .setSafetyRule(newName.apply(part.getSafetyRule()))
+                        .build()));
     }
 
     /** A backup takes the place of every op that has yet to be sent, unless it has that too. */

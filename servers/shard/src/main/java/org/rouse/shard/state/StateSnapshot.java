@@ -60,7 +60,7 @@ public final class StateSnapshot {
     }
 
     /** A {@link StateImage}, written an item at a time so that it is never all in the heap as messages. */
-    public byte[] encode() {
+    public byte[] encode(int clusterVersion) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         CodedOutputStream out = CodedOutputStream.newInstance(bytes);
         BiConsumer<Integer, MessageLite> field = (number, item) -> {
@@ -71,7 +71,8 @@ public final class StateSnapshot {
             }
         };
         bytes.writeBytes(rest.toByteArray());
-        devices.forEach((name, device) -> field.accept(StateImage.DEVICES_FIELD_NUMBER, device.image(name)));
+        devices.forEach(
+                (name, device) -> field.accept(StateImage.DEVICES_FIELD_NUMBER, device.image(name, clusterVersion)));
         changes.forEach((bag, change) -> field.accept(StateImage.LAST_CHANGES_FIELD_NUMBER, change.image(bag)));
         bags.forEach((name, entries) -> {
             StateImage.BagImage.Builder bag = StateImage.BagImage.newBuilder().setName(name);

@@ -8,6 +8,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import org.junit.jupiter.api.Test;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.TupleData;
@@ -58,7 +59,7 @@ class EveryFieldTest {
 
         DeviceImage.Builder renamed = image.getDevices(0).toBuilder().setName("a/blower");
         renamed.getHoldingsBuilder(0).getOpBuilder().setBag("a/blower");
-        assertSameFields(state.device("a/blower").image("a/blower"), renamed.build());
+        assertSameFields(state.device("a/blower").image("a/blower", Release.NEWEST_VERSION), renamed.build());
     }
 
     private static BuildingPlan plan(String device) {
@@ -73,7 +74,7 @@ class EveryFieldTest {
     }
 
     private static StateImage imageOf(ShardState state) throws InvalidProtocolBufferException {
-        return StateImage.parseFrom(new StateSnapshot(state).encode());
+        return StateImage.parseFrom(new StateSnapshot(state).encode(Release.NEWEST_VERSION));
     }
 
     private static void assertSameFields(Message actual, Message expected) {

@@ -2,6 +2,7 @@ package org.rouse.simulation.play;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -22,6 +23,7 @@ import org.rouse.record.RecordedOp;
 import org.rouse.record.Recorder;
 import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.proto.StaleVote;
+import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Tuple;
 
 /** Writes a coordinator's part of the record. */
@@ -88,6 +90,11 @@ public final class RecordingListener implements NodeListener {
     @Override
     public void applied(String building, long index, byte[] entry, Supplier<ReplicaContents> contents) {
         replicas.applied(building, index, entry, contents);
+    }
+
+    @Override
+    public void appliedOwn(String building, ShardState committed, Supplier<Optional<ShardState>> leaders) {
+        replicas.appliedOwn(building, committed, leaders);
     }
 
     @Override

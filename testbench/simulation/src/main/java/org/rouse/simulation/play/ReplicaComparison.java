@@ -4,12 +4,15 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.rouse.shard.ReplicaContents;
+import org.rouse.shard.state.ShardState;
 
 /**
  * Throws if two replicas differ after the same entry. Some have started from a snapshot and some have replayed the log, so this finds
- * what a snapshot leaves out, and any fact whose effect depends on more than the log.
+ * what a snapshot leaves out, and any fact whose effect depends on more than the log. It also throws if a leader's own state differs from
+ * the committed one once its log is drained.
  */
 public final class ReplicaComparison {
     private static final int EVERY_SO_MANY_ENTRIES = 16;
@@ -34,6 +37,17 @@ public final class ReplicaComparison {
                 throw new IllegalStateException(
                         "two replicas of " + building + " differ after entry " + index + ": " + difference(own, other));
             }
+        }
+    }
+
+    void appliedOwn(String building, ShardState committed, Supplier<Optional<ShardState>> leaders) {
+        if (begun) {
+            leaders.get()
+                    .flatMap(state -> StateComparison.difference(state, committed))
+                    .ifPresent(difference -> {
+                        throw new IllegalStateException(
+                                "the leader of " + building + " differs from its drained log at " + difference);
+                    });
         }
     }
 

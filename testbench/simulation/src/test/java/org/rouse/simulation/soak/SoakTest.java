@@ -22,6 +22,15 @@ class SoakTest {
         assertThat(totals.faults()).isGreaterThan(4 * totals.seeds());
     }
 
+    /** Every seed compares the two. These few let a planted omission be found in seconds. */
+    @Test
+    void aLeaderEqualsItsDrainedLog() {
+        List<String> failures = new ArrayList<>();
+        Sweep.run(1, 12, 1, verdict -> failures.addAll(verdict.failures()));
+
+        assertThat(failures).noneMatch(failure -> failure.contains("differs from its drained log"));
+    }
+
     @Test
     void oneSeedGivesOneRecord() {
         for (long seed = 1; seed <= 5; seed++) {
