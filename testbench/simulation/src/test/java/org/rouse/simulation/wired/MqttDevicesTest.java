@@ -203,12 +203,13 @@ class MqttDevicesTest {
     }
 
     /** mqtt-put-is-never-applied, as in seed 97100193 of release 0.4.1. */
-    @Test
-    void repeatsDoNotPileUpBeforeTheNextCommandsOfASleepingValve() {
-        Ward ward = new Ward(new Habits(Style.LORAWAN, false, true, 10_000_000, 1_000_000));
-        for (int turn = 0; turn < 8; turn++) {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8, 14})
+    void repeatsDoNotPileUpBeforeTheNextCommandsOfASleepingValve(int travelS) {
+        Ward ward = new Ward(new Habits(Style.LORAWAN, false, true, 10_000_000, travelS * 1_000_000L));
+        for (int turn = 0; turn < 12; turn++) {
             ward.commit("put b/valve-0 (\"position\", " + (turn % 2 == 0 ? 75 : 25) + ")");
-            for (int waitedS = 0; waitedS < 50 && ward.lastPart() != PartState.State.APPLIED; waitedS++) {
+            for (int waitedS = 0; waitedS < 90 && ward.lastPart() != PartState.State.APPLIED; waitedS++) {
                 ward.pass(1);
             }
 
