@@ -75,6 +75,33 @@ class FormsTest(ClusterCase):
         self.assertRegex(self.confirm("80", TAB, TAB), "committed")
         self.assertEqual(self.holds(), [("client:ann:example.org", 80)])
 
+    def test_a_latch_is_reset_only_after_a_prompt_and_only_as_it_was_shown(self):
+        def stop():
+            return self.rouse("put", "--priority", "safety", "h/fan", '("speed", 0)')["txn"]
+        self.start_gateways()
+        self.start_devices()
+        self.await_joined(1)
+        first = stop()
+
+        self.open_form("points/h%2Ffan", r"speed\s+0", "Override h/fan")
+        self.assertRegex(self.confirm("80", TAB, TAB), f"(?s)aborted.*latched.*{first}")
+        self.assertEqual(self.holds(), [])
+        self.answer_the_prompt(first)
+        self.assertRegex(self.confirm(), "committed")
+        self.assertEqual(self.holds(), [("client:ann:example.org", 80)])
+
+        self.open_form("latches", first, "Reset h/fan")
+        second = stop()
+        self.assertRegex(self.confirm("30", TAB), f"(?s)aborted.*latched.*{second}")
+        self.assertEqual([latch["txn"] for latch in self.rouse("latches")["latches"]], [second])
+        self.answer_the_prompt(second)
+        self.assertRegex(self.confirm(), "committed")
+        self.assertEqual(self.rouse("latches")["latches"], [])
+
+    def answer_the_prompt(self, commit):
+        self.browser.enter(".outcome:first-child button[data-offer]")
+        self.browser.await_text("dialog", f"(?s)Reset the latch on h/fan.*{commit}.*only if its cause is gone")
+
     def holds(self):
         return [(hold["owner"], hold["value"]) for hold in self.rouse("holds")["holds"]]
 

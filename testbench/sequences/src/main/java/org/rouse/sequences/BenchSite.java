@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.BoardCondition;
 import org.rouse.messages.Protos;
@@ -29,11 +30,14 @@ import org.rouse.messages.proto.ShardRequest;
 import org.rouse.rules.Derivation;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.Names;
+import org.rouse.rules.Resets;
 import org.rouse.rules.Rule;
 import org.rouse.rules.ScheduleText;
 import org.rouse.rules.WeeklySchedule;
 import org.rouse.rules.matching.LoopTurns;
+import org.rouse.shard.state.Latches;
 import org.rouse.shard.state.RaisedAlarms;
+import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Tuple;
 
 /** The buildings of one test as they run, and all that a test can see of them. */
@@ -176,6 +180,21 @@ final class BenchSite {
         while (clock.nowUs() < Math.min(latestUs, clock.newsUs() + QUIET_US)) {
             runUntil(clock.newsUs() + QUIET_US, () -> false);
         }
+    }
+
+    /** The lines, after one that names every latch which stands now. */
+    String resetting(String lines) {
+        List<String> commits = devices.keySet().stream()
+                .flatMap(device -> {
+                    ShardState state = building(Names.building(device)).committed();
+                    return state.plan().devices().containsKey(device)
+                            ? Stream.concat(Latches.on(state, device).stream(), Latches.owedOn(state, device).stream())
+                            : Stream.empty();
+                })
+                .map(latch -> Protos.text(latch.getTxn()))
+                .distinct()
+                .toList();
+        return commits.isEmpty() ? lines : Resets.line(commits) + "; " + lines;
     }
 
     ShardReply ask(BenchBuilding building, ShardRequest.Builder request) {

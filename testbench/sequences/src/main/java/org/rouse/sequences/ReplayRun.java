@@ -244,9 +244,10 @@ public final class ReplayRun {
             fail.accept("the site lacks one of its bags");
             return;
         }
+        // The command did commit, so it had named the latches of its time. They have other ids here.
         Submit.Builder submit = Submit.newBuilder()
                 .setKey("command-" + ++commands)
-                .setLines(RuleText.print(lines))
+                .setLines(bench.resetting(RuleText.print(lines)))
                 .setUrgency(Protos.urgency(command.priority))
                 .setDeadlineMs((int) Limits.DEFAULT_DEADLINE.toMillis());
         bench.building(home)

@@ -114,8 +114,11 @@ final class ScriptRun {
 
     private @Nullable String send(TestStep.Send send, String key, TestStep.@Nullable Expect refusal) {
         site.settle();
-        Submit.Builder submit =
-                Submit.newBuilder().setKey(key).setBy("test").setWhy("a test").setLines(send.lines());
+        Submit.Builder submit = Submit.newBuilder()
+                .setKey(key)
+                .setBy("test")
+                .setWhy("a test")
+                .setLines(send.resets() ? site.resetting(send.lines()) : send.lines());
         submit.setUrgency(Protos.urgency(send.priority())).setDeadlineMs((int) Limits.DEFAULT_DEADLINE.toMillis());
         ShardReply reply = site.ask(
                 site.building(send.building()), ShardRequest.newBuilder().setSubmit(submit));

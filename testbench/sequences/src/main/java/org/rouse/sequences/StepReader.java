@@ -24,8 +24,20 @@ import org.rouse.tuples.Value;
 /** Reads one line of a test. Patterns and commands are left to the rule language. Whatever is wrong throws an {@link IllegalArgumentException}. */
 final class StepReader {
     private static final List<String> VERBS = List.of("put", "hold", "release", "set", "drop", "get");
-    private static final List<String> WORDS =
-            List.of("at", "wait", "given", "expect", "priority", "put", "hold", "release", "set", "drop", "get", "end");
+    private static final List<String> WORDS = List.of(
+            "at",
+            "wait",
+            "given",
+            "expect",
+            "priority",
+            "put",
+            "hold",
+            "release",
+            "set",
+            "drop",
+            "get",
+            "resetting",
+            "end");
     private static final Map<String, BoardCondition> CONDITIONS = Map.of(
             "ok",
             BoardCondition.OK,
@@ -116,7 +128,9 @@ final class StepReader {
         return new TestStep.Sense(devices, names.point(devices.get(0), pattern).name(), value);
     }
 
-    private TestStep send(Priority priority, String text) {
+    private TestStep send(Priority priority, String written) {
+        boolean resets = Words.of(written).first.equals("resetting");
+        String text = resets ? Words.of(written).rest : written;
         String verb = Words.of(text).first;
         if (text.isEmpty()) {
             throw wrong("the command goes on the same line, as in: priority manual hold b1/fan (\"speed\", 0)");
@@ -141,7 +155,7 @@ final class StepReader {
             throw wrong("a command must name a device or a store bag");
         }
         names.buildings.addAll(SitePlans.buildingsOf(lines));
-        return new TestStep.Send(home, priority, text);
+        return new TestStep.Send(home, priority, text, resets);
     }
 
     private TestStep expect(String text) {

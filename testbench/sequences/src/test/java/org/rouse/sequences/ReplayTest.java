@@ -110,6 +110,21 @@ class ReplayTest {
     }
 
     @Test
+    void aPersonsResetOfALatchIsPlayed() {
+        String rules =
+                "rule purge; priority safety; when; rd b/co2 (\"ppm\", > 1000); do; put b/fan (\"speed\", 80); end";
+        List<ReplayRun> runs = runs(
+                site(rules),
+                site(rules.replace("1000", "900")),
+                Renaming.NONE,
+                List.of(
+                        new ReplayRun.Reported(START.plusSeconds(10), "b/co2", "ppm", Value.of(1_100)),
+                        command("put b/fan (\"speed\", 20)")));
+
+        assertThat(runs).allSatisfy(run -> assertThat(run.unplayed()).isEmpty());
+    }
+
+    @Test
     void renamedDevicesAndRulesDoTheSame() {
         Renaming renaming = new Renaming(Map.of("b/co2", "b/air", "b/fan", "b/vent"), Map.of("high", "stale"));
         List<ReplayRun> runs = runs(

@@ -74,6 +74,9 @@ class SiteTestsTest {
                 "at 2:29 | expect no firing of count for 58s | expect firing of count within 1s",
                 "given c/room is dead | expect health ('c/room', 'ok') for 11m | expect alarm silent c/room within 2m",
                 "given a/fan is dead | put a/fan ('speed', 5) | expect refusal",
+                "priority safety put a/fan ('speed', 1) | priority manual put a/fan ('speed', 5) | expect refusal",
+                "priority safety put a/fan ('speed', 1) | given a/room ('temp', 26) | expect alarm latched a/fan within 10s"
+                        + " | priority manual resetting put a/fan ('speed', 5) | expect no refusal | expect a/fan ('speed', 80) within 10s",
                 "given a/fan is dead | given a/room ('temp', 26) | wait 1h | given a/fan is ok | expect a/fan ('speed', 80) within 10s",
                 "given a/room is dead | given a/room ('temp', 26) | expect nothing for 1m | given a/room is ok | expect a/fan ('speed', 80)",
                 "priority manual hold a/fan ('speed', 5) for 2h | given a/room ('temp', 26) | expect a/fan ('speed', 5) for 119m | expect a/fan ('speed', 80) within 1m",

@@ -62,6 +62,29 @@ export function releaseButton({device, point, value, owner, priority, stamp}) {
   }));
 }
 
+/** It names only the latch that was shown. If the output has others, or a newer one, the outcome offers those. */
+export function resetButton({device, point, value, txn, rule, owed}) {
+  const name = `${device}.${point}`;
+  const type = typeof value === 'object' ? 'number' : typeof value;
+  const field = valueField(type, {});
+  const read = text => {
+    const given = (field.read ?? String)(text);
+    if (literal(given) === literal(value)) {
+      throw new Error('a reset gives the output another value.');
+    }
+    return given;
+  };
+  return !owed && mayOperate(device) && button('Reset', `${name} (${txn})`, () => ask({
+    title: `Reset ${name}`,
+    about: `${rule ? `The safety rule ${rule}` : 'A safety request'} latched it at ${literal(value)} in ${txn}. Go on only if its cause is gone. `
+      + 'Rules that wait for this output then go ahead.',
+    fields: [{...field, value: type === 'boolean' ? String(!value) : '', read}, REASON],
+    verb: 'Reset',
+    submit: ({value: given, why}, reopen) => transact(`Reset ${name} to ${literal(given)}`, 'transactions',
+      {lines: `resets ${txn}\nput ${device} ${tuple([point, given])}`, priority: 'manual', why}, reopen),
+  }));
+}
+
 /** The rows of a setting that a request changes. */
 function changedBy({except, reset}, {stamp, exceptions = []}) {
   return except ? exceptions.filter(one => one.dates === except) : [{stamp}, ...exceptions.filter(one => reset && !one.declared)];

@@ -1,4 +1,4 @@
-import {releaseButton} from './commands.js';
+import {releaseButton, resetButton} from './commands.js';
 import {badge, link, searchLink, tag} from './dom.js';
 import {ago, between, clock, count, percent, tuple} from './format.js';
 import {list} from './list.js';
@@ -109,6 +109,23 @@ export const holds = list({
   columns: holdColumns,
   ifEmpty: 'Nothing is held.',
   about: 'An output stands at the newest of its most urgent holds. A hold lasts until it is released or its time is up.',
+});
+
+export const latches = list({
+  title: 'Latches',
+  path: 'latches',
+  hint: 'Device, point, commit or rule',
+  key: row => [row.device, row.point, row.txn].join(' '),
+  columns: () => [
+    ['Device', row => link('why', row.device)],
+    ['Latched at', row => tuple([row.point, row.value]), 'code'],
+    ['By', row => row.rule ?? 'a client'],
+    ['Commit', row => link('why', row.txn)],
+    ['State', row => row.gone ? UNLISTED : row.owed ? 'waits after then' : 'latched'],
+    ['', row => !row.gone && resetButton(row), 'buttons'],
+  ],
+  ifEmpty: 'Nothing is latched.',
+  about: 'A safety put latches its output. Nothing of a lower priority gives that another value until it names each latch.',
 });
 
 export const cellColumns = [

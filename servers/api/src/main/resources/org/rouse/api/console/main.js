@@ -9,7 +9,7 @@ import {tag, update} from './dom.js';
 import {count, useZone} from './format.js';
 import {health} from './health.js';
 import {given} from './list.js';
-import {cells, devices, holds, locks, rules, transactions} from './lists.js';
+import {cells, devices, holds, latches, locks, rules, transactions} from './lists.js';
 import {dropOutcomes} from './outcomes.js';
 import {forget, goToProvider, hasProvider, learnWhoIsSignedIn, me, returnFromProvider, signOut} from './person.js';
 import {point} from './point.js';
@@ -21,7 +21,7 @@ import {batteries, links} from './upkeep.js';
 import {why} from './why.js';
 
 const PAGES = new Map(Object.entries(
-  {health, alarms, points, point, holds, settings, audit, batteries, links, devices, cells, rules, why, transactions, timeline, locks}));
+  {health, alarms, points, point, holds, latches, settings, audit, batteries, links, devices, cells, rules, why, transactions, timeline, locks}));
 const REFRESH_MS = 1000;
 const LATE_MS = 3000;
 const TYPING_MS = 120;

@@ -2,6 +2,7 @@
 
 import {get, isPassing, post} from './api.js';
 import {moveOn} from './coordinators.js';
+import {ask, REASON} from './dialog.js';
 import {badge, tag, update} from './dom.js';
 import {opText, verdict} from './format.js';
 
@@ -91,6 +92,19 @@ async function insist(entry, attempt, {again, edit}) {
 const OUT_OF_DATE = 'it has changed since it was shown';
 const editing = (entry, reopen) => reopen && {label: 'Edit', take: () => { close(entry); reopen(); }};
 
+/** Asks before the same lines are sent again with the names of the latches that stopped them. */
+const resetting = (entry, path, body, {bag, detail, latched_by: commits}) => ({label: 'Reset the latch…', take: () => ask({
+  title: `Reset the latch on ${bag}`,
+  about: `${entry.title} was stopped, because ${detail.split('; to reset it')[0]} (${commits.join(', ')}). Go on only if its cause is gone.`
+    + (/^hold /m.test(body.lines) ? ' When your override ends, the output returns to the latched value.' : ''),
+  fields: [REASON],
+  verb: 'Reset',
+  submit: ({why}) => {
+    close(entry);
+    transact(entry.title, path, {...body, lines: `resets ${commits.join(', ')}\n${body.lines}`, why});
+  },
+})});
+
 /** Runs a transaction, or a change of a setting, under one key however often it is sent. */
 export function transact(title, path, body, reopen) {
   const [entry, key, lastMs] = [begin(title), newKey(), Date.now() + KEY_LASTS_MS];
@@ -104,7 +118,7 @@ export function transact(title, path, body, reopen) {
       await follow(entry, answer);
     } else if (answer) {
       show(entry, [answer.outcome], `${verdict(answer).slice(answer.outcome.length).replace(/^:/, '')}. Nothing was changed.`,
-        {offer: answer.detail?.startsWith(OUT_OF_DATE) ? undefined : edit});
+        {offer: answer.latched_by ? resetting(entry, path, body, answer) : answer.detail?.startsWith(OUT_OF_DATE) ? undefined : edit});
     }
   };
   again();
