@@ -62,6 +62,7 @@ class RouteScopesTest extends ApiFixture {
             GET /v1/settings filtered ?building=b2
             GET /v1/locks filtered ?building=b2
             GET /v1/holds filtered ?building=b2
+            GET /v1/latches filtered ?building=b2
             GET /v1/batteries filtered ?building=b2
             GET /v1/links filtered ?building=b2
             GET /v1/zones filtered ?under=b2

@@ -39,6 +39,7 @@ final class TestNames {
             "safety",
             "overdue",
             "waiting",
+            "latched",
             "throttled",
             "overflow",
             "hold-ended",

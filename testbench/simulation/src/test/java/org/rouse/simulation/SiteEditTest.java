@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
@@ -267,6 +268,19 @@ class SiteEditTest {
 
         assertThat(shop.moves()).containsExactly("b1/fan 20", "b1/fan 0", "b1/fan 30");
         assertThat(shop.alarms("b2")).isEmpty();
+    }
+
+    @Test
+    void aLatchedDeviceGoesToAnotherBuildingOnlyAfterItsReset() {
+        String put = Protos.text(shop.await(shop.send("put b1/fan (\"speed\", 20)", Urgency.SAFETY))
+                .getAnswer()
+                .getDecision()
+                .getTxn());
+        shop.pass(5);
+
+        assertThatThrownBy(() -> shop.apply(renamed("b2/fan"))).hasMessageContaining("is latched by " + put);
+        shop.commit("resets " + put + "; put b1/fan (\"speed\", 0)");
+        shop.apply(renamed("b2/fan"));
     }
 
     private void purge() {

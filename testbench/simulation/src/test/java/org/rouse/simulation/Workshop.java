@@ -424,7 +424,7 @@ final class Workshop {
                 .setDeadlineMs(10_000)
                 .setUrgency(urgency);
         return campus.request(
-                Names.building(lines.substring(lines.indexOf(' ') + 1)),
+                Names.building(lines.replaceFirst("^(resets [^;]*; )?\\w+ ", "")),
                 ShardRequest.newBuilder().setSubmit(submit).build());
     }
 

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.plans.DisarmedRules;
 import org.rouse.coordinator.plans.PlanChange;
@@ -25,6 +26,7 @@ import org.rouse.messages.proto.DeviceRow;
 import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Inspection;
+import org.rouse.messages.proto.LatchRow;
 import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -82,6 +84,10 @@ final class EditSurvey {
                 .forEach(
                         building -> questions.add(() -> awaitParts(building, any -> true, loop.nowUs() + PATIENCE_US)));
         strandedWork.buildings().forEach(building -> questions.add(() -> askHolds(building, "")));
+        strandedWork.devicesWithLatches().stream()
+                .map(Names::building)
+                .distinct()
+                .forEach(building -> questions.add(() -> askLatches(building, "")));
         strandedWork.devicesWithEvents().forEach(device -> questions.add(() -> askEvents(device)));
         harmed.addAll(disarming.ended());
         disarming.buildings().forEach(building -> questions.add(() -> askDevices(building, "")));
@@ -162,6 +168,25 @@ final class EditSurvey {
                 askNext();
             } else {
                 askHolds(building, holds.get(holds.size() - 1).getDevice());
+            }
+        });
+    }
+
+    private void askLatches(String building, String after) {
+        Inspect.Builder page = Inspect.newBuilder()
+                .setView(Inspect.View.LATCHES)
+                .setAfter(after)
+                .setLimit(DEVICES_A_PAGE);
+        inspect(building, page, found -> {
+            List<LatchRow> latches = found.getLatchesList();
+            latches.stream()
+                    .flatMap(latch -> Stream.ofNullable(
+                            strandedWork.ofLatch(latch.getDevice(), latch.getPoint(), latch.getTxn())))
+                    .forEach(stranded::add);
+            if (latches.size() < DEVICES_A_PAGE) {
+                askNext();
+            } else {
+                askLatches(building, latches.get(latches.size() - 1).getDevice());
             }
         });
     }

@@ -165,11 +165,13 @@ final class RuleShapes {
         return line instanceof Line.Seek seek ? seek.on(bag).withFields(keepsFields ? seek.fields() : List.of()) : line;
     }
 
+    /** What a rule resets is no part of its match, so a rule that gains a {@code resets} does not fire again for that. */
     private static String print(Rule rule, UnaryOperator<Line> change) {
         UnaryOperator<List<Line>> all =
                 lines -> inOrderOfBags(lines.stream().map(change).toList());
         List<Line> otherwise = rule.otherwise();
         return RuleText.print(rule.named("")
+                .resetting(List.of())
                 .withLines(
                         all.apply(rule.when()),
                         all.apply(rule.actions()),

@@ -39,6 +39,9 @@ public final class StrandedWork {
     /** The points whose events never expire, by the devices that would join again. */
     private final Map<String, List<String>> lastingEvents = new TreeMap<>();
 
+    /** The new names of the units that go to another building, where their outputs start afresh. */
+    private final Map<String, String> emigrants = new TreeMap<>();
+
     private final Map<String, Long> reseated = new TreeMap<>();
 
     /** {@code after} is null if the device's building no longer has it. */
@@ -81,6 +84,18 @@ public final class StrandedWork {
 
     public StrandedWork(List<PlanChange> plans) {
         plans.forEach(this::compare);
+        Map<Long, String> leaving = new HashMap<>();
+        changes.values().stream()
+                .filter(change -> change.after == null)
+                .forEach(change -> leaving.put(Units.hardwareId(change.before), change.before.getName()));
+        for (PlanChange plan : leaving.isEmpty() ? List.<PlanChange>of() : plans) {
+            for (DeviceSpec device : plan.after().getDevicesList()) {
+                String former = leaving.get(Units.hardwareId(device));
+                if (former != null) {
+                    emigrants.put(former, device.getName());
+                }
+            }
+        }
     }
 
     /** Whether the site gives the device other hardware. {@code rouse replace} lists none, and says that the old unit is gone. */
@@ -91,6 +106,20 @@ public final class StrandedWork {
     /** Where such holds could be. */
     public NavigableSet<String> buildings() {
         return new TreeSet<>(changes.keySet().stream().map(Names::building).toList());
+    }
+
+    /** The devices that would lose any latches, and move. */
+    public Set<String> devicesWithLatches() {
+        return emigrants.keySet();
+    }
+
+    /** Null unless the change would undo this latch. */
+    public @Nullable String ofLatch(String device, String point, String txn) {
+        return emigrants.containsKey(device)
+                ? point + " of " + device + " is latched by " + txn + ", and would start afresh as "
+                        + emigrants.get(device) + "; reset it first, with: rouse put --resets " + txn + " " + device
+                        + " TUPLE"
+                : null;
     }
 
     /** The devices that would lose any events that never expire. */

@@ -10,6 +10,7 @@ import org.rouse.cli.asking.ActiveLatches;
 import org.rouse.client.Latch;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
+import org.rouse.coordinator.plans.StrandedWork;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
@@ -23,15 +24,16 @@ import org.rouse.tuples.Value;
  *
  * @param waiting the rules that would not commit until someone else has reset a latch
  * @param resetting those that may reset one
+ * @param stranded the latches that keep the site from being applied
  * @param unknown the buildings that did not tell their latches
  */
-record LatchOutlook(List<String> waiting, List<String> resetting, List<String> unknown) {
-    static final LatchOutlook NONE = new LatchOutlook(List.of(), List.of(), List.of());
+record LatchOutlook(List<String> waiting, List<String> resetting, List<String> stranded, List<String> unknown) {
+    static final LatchOutlook NONE = new LatchOutlook(List.of(), List.of(), List.of(), List.of());
 
     /** {@code renames} has each device's new name. A coordinator of 0.4.1 has no latches to list. */
-    static LatchOutlook of(Site site, Map<String, String> renames, RouseClient client) {
+    static LatchOutlook of(Site site, Map<String, String> renames, StrandedWork strandedWork, RouseClient client) {
         try {
-            return of(site, renames, ActiveLatches.of(client, ""));
+            return of(site, renames, strandedWork, ActiveLatches.of(client, ""));
         } catch (RejectedException rejected) {
             if (rejected.status() != HttpURLConnection.HTTP_NOT_FOUND) {
                 throw rejected;
@@ -40,7 +42,8 @@ record LatchOutlook(List<String> waiting, List<String> resetting, List<String> u
         }
     }
 
-    static LatchOutlook of(Site site, Map<String, String> renames, ActiveLatches active) {
+    private static LatchOutlook of(
+            Site site, Map<String, String> renames, StrandedWork strandedWork, ActiveLatches active) {
         Map<String, List<Latch>> byDevice = active.latches().stream()
                 .collect(Collectors.groupingBy(latch -> renames.getOrDefault(latch.device(), latch.device())));
         List<String> waiting = new ArrayList<>();
@@ -62,7 +65,10 @@ record LatchOutlook(List<String> waiting, List<String> resetting, List<String> u
                             latch -> waiting.add(sentence(rule, latch, renames)),
                             () -> resetting.add(sentence(rule, met.get(0), renames)));
         }
-        return new LatchOutlook(waiting, resetting, List.copyOf(active.missing()));
+        List<String> stranded = active.latches().stream()
+                .flatMap(latch -> Stream.ofNullable(strandedWork.ofLatch(latch.device(), latch.point(), latch.txn())))
+                .toList();
+        return new LatchOutlook(waiting, resetting, stranded, List.copyOf(active.missing()));
     }
 
     private static boolean mayUndo(Line.Put put, Latch latch) {

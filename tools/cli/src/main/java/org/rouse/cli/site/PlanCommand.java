@@ -102,7 +102,9 @@ public final class PlanCommand implements Callable<Integer> {
                 heartbeats.get(),
                 LoopCost.of(site, difference),
                 holds.get(),
-                inForce == null ? LatchOutlook.NONE : LatchOutlook.of(site, before.renames(), client),
+                preview == null
+                        ? LatchOutlook.NONE
+                        : LatchOutlook.of(site, before.renames(), preview.strandedWork(), client),
                 UnvotedOutlook.of(site));
         plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(plan, () -> text(plan));
@@ -213,6 +215,7 @@ public final class PlanCommand implements Callable<Integer> {
 
     private static void describe(List<String> lines, LatchOutlook latches) {
         list(lines, "Commands nothing until a latch that stands now is reset", "rule", latches.waiting());
+        list(lines, "Cannot be applied until these are reset", "output", latches.stranded());
         list(lines, "May reset a latch that stands now", "rule", latches.resetting());
         list(lines, "May have latches, but no leader answered", "building", latches.unknown());
     }
