@@ -12,4 +12,6 @@
 
 **What remains.** A shorter standstill is not noticed, nor one in which the monotonic clock stops too, nor a backlog that takes over a second to read. A lower threshold would refuse new requests on any busy machine.
 
-**Test.** The case of this name.
+**Mended in full** by [the latch](safety-latch.md), which deleted `UnreadTime`.
+
+**Tests.** The case of this name, and `UNDATED_REQUEST` in `SafetyLatchTest`.

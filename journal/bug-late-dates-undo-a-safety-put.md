@@ -1,6 +1,6 @@
 # Readings that were dated late let an older match undo a `safety` put
 
-**Open.** Found by `soak` seed 86008536, through `safety-stands`. It fails at `83ec5ee3` and passes at `de2a01c5`. No fix for it is known between them.
+Found by `soak` seed 86008536, through `safety-stands`. It fails at `83ec5ee3` and passes at `de2a01c5`. No fix for it is known between them.
 
 **Showed.** A gateway was paused from 0.82 to 3.21 s, while coordinators were cut off from gateways. A match began at 2.04 s, a `safety` put committed at 3.86 s, and the match held that output at another value at 5.97 s.
 
@@ -10,4 +10,6 @@ The next reading had its true age, but `MatchTimeline.addSteps` put it after tho
 
 **No fix was tried.** Counting a match from its reading's own date would mend this seed, but not a match that a misdated reading begins. The gateway would have to bound when each frame was sent.
 
-**Test.** None shows it. `OlderThanSafetyTest#aReadingThatWaitedForAPausedGatewayMakesNoNewerMatch` crosses such a pause with faults of the leader, and passes.
+**Mended** by [the latch](safety-latch.md). The readings may still be dated late, but no date can now open a latched output.
+
+**Tests.** `LATE_READING` and `READING_AT_A_PAUSED_GATEWAY` in `SafetyLatchTest`. The seed is in `OpenSeedsTest`, though its rules now draw `resets`.

@@ -6,10 +6,12 @@
 
 **Cause.** Only a device's event is dated by itself. A match of stored tuples begins when its last line is met.
 
-**Open.** Dating the match by its oldest tuple was considered. But a token can carry a value just as a request does, and one that had lain in its bag since before the put would then refuse every new request.
+**At first it stayed open.** Dating the match by its oldest tuple was considered. But a token can carry a value just as a request does, and one that had lain in its bag since before the put would then refuse every new request.
 The rule would have to say which line is the request. Taking the token in `do` says so, and the request is then `superseded`.
 
 **A fix that was undone.** `d6016d17` told requests from tokens by the rule's text, and dated them as events. It passed the case. But an order that was newer than the put went unserved after a room's rename (`SuccessionTest`),
 a token that carries a value could be superseded for good, and an independent review found that its change to `SupersededTuples` excused more than the promise does. Those were not mended.
 
-**Test.** The case of this name, whose control takes the token in `do`.
+**Mended** by [the latch](safety-latch.md), which needs no date.
+
+**Tests.** `STORED_REQUEST` in `SafetyLatchTest`, and the case of this name, which shows the bug on 0.4.1.

@@ -9,6 +9,8 @@ from rig.case import CONTROL, verdict, within
 from rig.lab import Lab, tables
 from rig.wires import Wire
 
+ACCESS_DENIED = "error 40"
+
 shut = lambda: lab.commit('put h/gas ("open", 0)', priority="safety")
 lab = Lab(tables("h/gas,h/gw,1,yes,yes\n", "", "bag h/notes\n")
           | {"points.csv": "device,point,role,type,initial,bacnet_open_s\nh/gas,open,actuator,number,0,600\n"})
@@ -24,4 +26,4 @@ if not CONTROL:
 link.stall(False)
 committed = answer.result() == "acknowledged"
 is_open = within(20 if committed else 2, lambda: "100" in str(lab.output("h/gas")))
-verdict(is_open == CONTROL and (CONTROL or "denied" in str(answer.result())), "a write is denied while the gas is latched", f"{lab.acts('h/gas')} {answer.result()}")
+verdict(is_open == CONTROL and (CONTROL or answer.result() == ACCESS_DENIED), "a write is denied while the gas is latched", f"{lab.acts('h/gas')} {answer.result()}")

@@ -1,8 +1,8 @@
 """A request to open the gas reaches a coordinator that is cut off from the others. A safety put then shuts the gas at the leader.
-The request is older, so the gas must stay shut when the link is mended and that coordinator sends it on.
+The gas must stay shut when the link is mended and that coordinator sends it on.
 
 With --client the link stays cut, and the command line sends the request again to the next coordinator.
-With --control the request is made after the put, and the gas must open."""
+With --control there is no put, and the gas must open."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -30,8 +30,6 @@ with Cluster(site({"h/gas": ("h/gw", ["open,actuator,boolean,,,false"])}, "bag h
             return c.rouse("txn", OPEN, "--patience=30", "--server=" + ",".join(f"http://127.0.0.1:{port}" for port in (door.port, c.apis[leader])), check=False)
         return post(other, "open", OPEN)
 
-    if CONTROL:
-        shut()
     for wire in wires:
         wire.stall(True)
     answer = ThreadPoolExecutor().submit(ask)
@@ -45,6 +43,6 @@ with Cluster(site({"h/gas": ("h/gw", ["open,actuator,boolean,,,false"])}, "bag h
         wire.stall(False)
     is_open = lambda: "true" in str(c.acts("h/gas")[-1:])
     committed = "committed" in str(answer.result())
-    staged(committed or "kept waiting" in str(answer.result()), f"the request got {answer.result()}")
+    staged(committed or "latched" in str(answer.result()), f"the request got {answer.result()}")
     within(20 if committed else 2, is_open)
-    verdict(is_open() == CONTROL, "the gas opens only for a request that is newer than the safety put", f"{c.acts('h/gas')} {answer.result()}")
+    verdict(is_open() == CONTROL, "the gas opens only if it is not latched", f"{c.acts('h/gas')} {answer.result()}")

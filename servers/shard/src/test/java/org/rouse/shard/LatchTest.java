@@ -204,6 +204,27 @@ class LatchTest {
     }
 
     @Test
+    void anEventOutlastsAFailoverAndAnEditAndIsServedAfterTheReset() {
+        String cook =
+                "rule cook; deadline %s; when; get a/reader ('v', ?x); do; rd a/store (1); put a/fan ('v', ?x); end";
+        site.install(cook.formatted("2s"));
+        site.sample("a/reader", 7);
+        String put = site.latch("put a/fan ('v', 0)");
+        site.sample("a/reader", 8);
+        campus.log("a").electAFollower();
+        site.install(cook.formatted("3s"));
+        site.run(NORMAL, "put a/store (1)");
+        campus.pass(7_000);
+        assertThat(campus.outcomes("cook")).doesNotContain(COMMITTED);
+
+        site.run(NORMAL, "resets " + put + "; put a/fan ('v', 1)");
+        campus.pass(7_000);
+
+        assertThat(campus.outcomes("cook")).filteredOn(COMMITTED::equals).hasSize(2);
+        assertThat(campus.tuples("a/fan")).containsExactly("(\"v\", 8)");
+    }
+
+    @Test
     void aLatchOutlastsItsRule() {
         site.install(PURGE.formatted("a/fan"));
         site.sample("a/co2", 9);

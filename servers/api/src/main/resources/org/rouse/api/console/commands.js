@@ -66,7 +66,7 @@ export function releaseButton({device, point, value, owner, priority, stamp}) {
 export function resetButton({device, point, value, txn, rule, owed}) {
   const name = `${device}.${point}`;
   const type = typeof value === 'object' ? 'number' : typeof value;
-  const field = valueField(type, {});
+  const field = valueField(type, {value: null});
   const read = text => {
     const given = (field.read ?? String)(text);
     if (literal(given) === literal(value)) {
