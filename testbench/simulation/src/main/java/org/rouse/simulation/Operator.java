@@ -20,7 +20,7 @@ import org.rouse.simulation.play.Cluster;
  */
 public final class Operator {
     private static final int MOST_RESETS = 4;
-    private static final String MARK = "+reset";
+    private static final char MARK = '+';
     private static final List<Long> HESITATIONS_US = List.of(1_000L, 1_000L, 300_000L, 3_000_000L, 15_000_000L);
 
     private final SplittableRandom random;
@@ -29,6 +29,9 @@ public final class Operator {
     private final List<Request> sent = new ArrayList<>();
     private @Nullable SimulatedCampus campus;
     private long zeroUs;
+
+    /** A client may send one key twice, and each reset of that may name other commits. */
+    private int keys;
 
     /** After {@code hesitatesUntilUs} they send only what they insist on. */
     public Operator(long seed, Predicate<Request> insistsOn, long hesitatesUntilUs) {
@@ -58,7 +61,9 @@ public final class Operator {
     }
 
     void answered(Request request, Cluster.Reply reply, Consumer<Request> send) {
-        if (campus == null || reply.latchedBy().isEmpty() || request.key().endsWith(MARK.repeat(MOST_RESETS))) {
+        if (campus == null
+                || reply.latchedBy().isEmpty()
+                || request.key().chars().filter(letter -> letter == MARK).count() >= MOST_RESETS) {
             return;
         }
         boolean insists = insistsOn.test(request);
@@ -68,7 +73,7 @@ public final class Operator {
         long waitUs = insists ? 0 : HESITATIONS_US.get(random.nextInt(HESITATIONS_US.size()));
         Request reset = new Request(
                 campus.loop().nowUs() + waitUs - zeroUs,
-                request.key() + MARK,
+                request.key() + MARK + "reset-" + ++keys,
                 request.deadline(),
                 request.priority(),
                 Resets.line(names) + "\n" + request.ops(),
