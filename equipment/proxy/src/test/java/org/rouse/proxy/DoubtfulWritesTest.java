@@ -112,6 +112,7 @@ class DoubtfulWritesTest {
     @Test
     void theEndOfAHoldThatStartedTheFanIsNotMadeAgain() {
         holdARunningFanAtZero();
+        rig.syncUs = 50_000;
         dieAtTheWriteOf(() -> rig.pass(10_000));
         rig.restart();
 

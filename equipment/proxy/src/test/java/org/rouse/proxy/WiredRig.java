@@ -42,7 +42,6 @@ final class WiredRig {
     static final int SPEED = 1;
     static final int PROBE = 2;
 
-    private static final long STEP_US = 5_000;
     private static final DeviceSpec SPEC = DeviceSpec.newBuilder()
             .setName("b1/fan")
             .setAddress(1)
@@ -89,6 +88,7 @@ final class WiredRig {
 
     long dateAheadUs;
     boolean diskHangs;
+    long syncUs = 5_000;
     int ceiling = Integer.MAX_VALUE;
     int requests;
     Runnable afterWrite = () -> {};
@@ -437,7 +437,7 @@ final class WiredRig {
 
         private void sync(Runnable done) {
             syncs.add(done);
-            loop.after(STEP_US, this::finishOldest);
+            loop.after(syncUs, this::finishOldest);
         }
 
         private void finishOldest() {

@@ -125,7 +125,7 @@ final class FanOnTrial<E> {
                         new SimulatedObject("mode", BacnetType.MULTI_STATE_OUTPUT, 1, true),
                         new SimulatedObject("temp", BacnetType.ANALOG_INPUT, 1, false)),
                 new SimulatedController.Habits(
-                        readsMany, subscribes, 0, Apdu.LARGEST_BYTES, Apdu.LARGEST_BYTES, true, false, 0, 2_000),
+                        readsMany, subscribes, 10, Apdu.LARGEST_BYTES, Apdu.LARGEST_BYTES, true, false, 0, 2_000),
                 watch);
         SiteFiles files = SiteFiles.of(Map.of(
                 "gateways.csv",

@@ -139,8 +139,17 @@ class ModbusLimitsTest {
         fan.put(40);
         fan.pass(5);
         long id = fan.conditionId("fault");
+        // It answers the first reading, and is then slow.
+        fan.duringRequests(
+                2,
+                8,
+                () -> fan.equipment.ail(SimulatedDrive.Ailment.BUSY, true),
+                () -> fan.equipment.ail(SimulatedDrive.Ailment.BUSY, false));
         fan.restartGateway();
-        fan.pass(20);
+        for (int look = 0; look < 200; look++) {
+            fan.clock.advance(100_000);
+            assertThat(fan.alarms()).contains("fault");
+        }
 
         assertThat(fan.conditionId("fault")).isEqualTo(id);
     }
