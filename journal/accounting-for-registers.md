@@ -31,7 +31,9 @@ All directed tests passed when the first 2,000 seeds were played, and 7 of those
 
 The last two were in 0.4.1 as well, by their code. The judge also took a rule's dropped part for one that never ended, and now asks for its timeline.
 
-`CommittedWritesTest`'s two tests of a death at every moment now declare `write`, and assert what they did. `DoubtfulWritesTest` has the same moments under `wait`.
+Three tests of a death at every moment, in `CommittedWritesTest` and `WiredFanTest`, and two of leases in `WiredEditTest`, now declare `write` and assert what they did. New ones have the same moments under `wait`.
+
+The tables were saved in 88 other ways. None was misread. An extra column `Remarks` was refused, and is now a label like `Notes`.
 
 ## The alarm `fault` at a gateway's restart
 

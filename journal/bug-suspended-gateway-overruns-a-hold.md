@@ -17,3 +17,5 @@ This covers suspended-gateway-overruns-a-hold and suspended-gateway-trusts-an-ol
 A hypervisor can stop the uptime too. So a new session also gives the gateway the shard's word on what is left of each brief hold.
 
 **Tests.** `BootClockTest`, and `TimedHoldsTest.aHoldEndsWhenItsShardSaysThoughTheGatewaysClocksHaveStoodStill`.
+
+**On real processes.** With a suspension played by SIGSTOP and a library that hides its time, the hold ended 3 s after the return, and the `rd` aborted. That was so in 11 runs of 13. In the first two, side by side under a load average near 100, the gateway never came back, and no logs were kept. A clock that steps back did not reproduce that.

@@ -15,6 +15,6 @@ The end of a hold waits up to 250 ms for its note. If the disk hangs it is writt
 
 **Cost.** A crash in the moment of a start leaves it pending with an alarm, even at `safety`.
 
-**Limits.** If the disk hangs, and the gateway dies before the shard has heard of the write, nothing records it. A running gateway still repeats a start that got no answer, as the manual's limits say.
+**Limits.** If the disk hangs, and the gateway dies before the shard has heard of the write, nothing records it. A running gateway still repeats a start that got no answer, as the manual's limits say. That includes one that an edit cuts short: `WiredEditTest` had a refused start wait for a hand-back after an edit of its range.
 
 **Tests.** `DoubtfulWritesTest`, `OverrideTest.aStopIsNotUndoneByAGatewayWhoseDiskLacksTheAcceptedWrite`, the check `started-once` of `soak --wired`, and the case `unsaved-start-is-not-repeated`.

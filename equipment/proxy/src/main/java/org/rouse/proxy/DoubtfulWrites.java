@@ -63,7 +63,7 @@ final class DoubtfulWrites {
     }
 
     void withdraw(int point) {
-        announcedUs.remove(point);
+        stored(point, announcedUs.remove(point) != null);
     }
 
     void noteUnverified(int point) {

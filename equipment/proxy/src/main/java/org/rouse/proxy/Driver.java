@@ -419,8 +419,8 @@ final class Driver {
                     ? given
                     : busyWrites < MOST_BUSY_REPLIES ? new Port.NotSent() : new Port.Refused(busy.why());
             plan.requestEnded(loop.nowUs() - askedUs, false);
-            if (!wasInDoubt && (reply instanceof Port.Refused || reply instanceof Port.NotSent)) {
-                outputs.neverArrived(point, command.value());
+            if (reply instanceof Port.Refused || reply instanceof Port.NotSent) {
+                outputs.neverArrived(point, command.value(), wasInDoubt);
             }
             outputs.change(point, output -> output.answered(equipment.point(point), command, reply, loop.nowUs()));
             if (!(reply instanceof Port.Accepted)) {

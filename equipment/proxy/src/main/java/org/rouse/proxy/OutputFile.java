@@ -27,6 +27,14 @@ final class OutputFile {
         return !isWriting && !mayBeStale;
     }
 
+    /** It goes behind any write that is under way, and nobody waits for it. */
+    void writeLast() {
+        WrittenOutputs last = contents.get();
+        if (!last.equals(written)) {
+            store.writeOutputs(last, () -> {});
+        }
+    }
+
     void flush() {
         if (!mayBeStale || isWriting) {
             return;

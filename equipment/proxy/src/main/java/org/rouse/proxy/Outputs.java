@@ -382,10 +382,10 @@ final class Outputs {
                 .anyMatch(point -> at(point).hasTaken(wantedTuple(point)) && wantedPart(point) == part);
     }
 
-    /** No write of the value has reached the register. */
-    void neverArrived(int point, Value value) {
+    /** This write of the value has not reached the register. An earlier one may have, if the value {@code wasInDoubt}. */
+    void neverArrived(int point, Value value, boolean wasInDoubt) {
         doubts.withdraw(point);
-        change(point, output -> output.cleared(value));
+        change(point, output -> wasInDoubt ? output : output.cleared(value));
     }
 
     /** An output that was left stopped is Rouse's again once a stop that no hold gave stands there. */
@@ -396,6 +396,12 @@ final class Outputs {
                 doubts.dispel(point);
             }
         }
+    }
+
+    /** For a successor in this process, as after an edit. It goes on as a running gateway does with a write that got no answer. */
+    void handOver() {
+        all.keySet().forEach(doubts::withdraw);
+        file.writeLast();
     }
 
     /** The lines that are owed now need not wait for the disk. */

@@ -133,7 +133,7 @@ final class WiredDevice {
     }
 
     void boot(Member member) {
-        if (member.getOutputsIn() > 0 || member.getOutputsCount() > 0) {
+        if (member.getOutputsCount() > 0) {
             outputs.doubtStarts(member.getMoved() || (!memory.isBlank() && isAnOldCopy(member)));
         }
         if (memory.installed() == null) {
@@ -202,6 +202,7 @@ final class WiredDevice {
     void stop() {
         commits.stop();
         driver.stop();
+        outputs.handOver();
         store.close();
         cancelHoldTimer();
     }

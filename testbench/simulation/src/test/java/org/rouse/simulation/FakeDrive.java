@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.rouse.device.flash.FlashLayout;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.RegisterSpec.Table;
@@ -157,6 +158,9 @@ final class FakeDrive {
         private final Loop loop;
         private final Queue<Runnable> syncs = new ArrayDeque<>();
 
+        /** A real disk makes this write before it opens the files again. */
+        private @Nullable WrittenOutputs lastAsked;
+
         FakeStore(Files files, Loop loop) {
             this.files = files;
             this.loop = loop;
@@ -182,6 +186,7 @@ final class FakeDrive {
 
         @Override
         public void writeOutputs(WrittenOutputs outputs, Runnable done) {
+            lastAsked = outputs;
             sync(() -> {
                 files.outputs = outputs;
                 done.run();
@@ -189,7 +194,9 @@ final class FakeDrive {
         }
 
         @Override
-        public void close() {}
+        public void close() {
+            files.outputs = lastAsked == null ? files.outputs : lastAsked;
+        }
 
         private void sync(Runnable done) {
             syncs.add(done);

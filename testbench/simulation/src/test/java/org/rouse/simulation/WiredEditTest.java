@@ -32,6 +32,7 @@ import org.rouse.site.SiteFiles;
 class WiredEditTest {
     private static final String STOP = "hold b1/fan (\"speed\", 0)";
 
+    private String inDoubt = "";
     private final FakeDrive drive = new FakeDrive();
     private final OperatedCampus site = new OperatedCampus(
             files("b1/gw", 100), Instant.parse("2027-01-04T12:00:00Z"), Map.of(), id -> new MemoryFlash());
@@ -142,6 +143,7 @@ class WiredEditTest {
 
     @Test
     void aGatewayThatHungWritesNothingOnceItsEquipmentHasBeenTakenFromIt() {
+        inDoubt = "write";
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.PAUSE, true);
         drive.refusesWrites = false;
         site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), EditWaivers.ALL));
@@ -157,6 +159,7 @@ class WiredEditTest {
 
     @Test
     void theNewGatewayWaitsUntilTheOldOnesLeaseIsOver() {
+        inDoubt = "write";
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, true);
         site.campus.fault(Target.GATEWAY, "b1/gw", Action.PAUSE, true);
         drive.refusesWrites = false;
@@ -165,6 +168,21 @@ class WiredEditTest {
         assertThat(drive.holding(1)).isZero();
 
         site.pass(10);
+        assertThat(drive.writes).endsWith("b1/gw-2 HOLDING 1 [80]");
+    }
+
+    @Test
+    void afterAForcedMoveAStartThatTheOldGatewayMayHaveSentWaitsForAHandBack() {
+        site.campus.fault(Target.GATEWAY, "b1/gw", Action.KILL, true);
+        drive.refusesWrites = false;
+        site.await(site.node().apply(files("b1/gw-2", 100), "ann", "a move", 0, List.of(), EditWaivers.ALL));
+        site.pass(40);
+        assertThat(drive.holding(1)).isZero();
+
+        site.ask(
+                "b1",
+                ShardRequest.newBuilder().setHandBack(HandBack.newBuilder().setDevice("b1/fan")));
+        site.pass(5);
         assertThat(drive.writes).endsWith("b1/gw-2 HOLDING 1 [80]");
     }
 
@@ -255,7 +273,7 @@ class WiredEditTest {
         return SiteFiles.of(files);
     }
 
-    private static SiteFiles files(String gateway, int max) {
+    private SiteFiles files(String gateway, int max) {
         return SiteFiles.of(Map.of(
                 "gateways.csv",
                 "gateway\nb1/gw\nb1/gw-2\n",
@@ -267,10 +285,10 @@ class WiredEditTest {
                 """.formatted(gateway),
                 "points.csv",
                 """
-                device,point,role,type,max,initial,register
+                device,point,role,type,max,initial,register,in_doubt
                 b1/damper,position,actuator,number,100,0,
-                b1/fan,speed,actuator,number,%d,0,holding 1
-                """.formatted(max),
+                b1/fan,speed,actuator,number,%d,0,holding 1,%s
+                """.formatted(max, inDoubt),
                 "rules/a.rules",
                 "bag b1/notes\n"));
     }

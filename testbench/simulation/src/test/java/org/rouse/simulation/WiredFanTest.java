@@ -430,10 +430,39 @@ class WiredFanTest {
     @ParameterizedTest
     @MethodSource("moments")
     void aGatewayThatDiesAtAnyMomentLeavesBothMovedOrNeither(int afterMs) {
+        Map<String, String> files = new HashMap<>(FILES);
+        files.computeIfPresent("points.csv", (name, text) -> text.replace("word_order", "word_order,in_doubt")
+                .replace("0.1,", "0.1,,write"));
+        site.await(site.campus.apply(SiteFiles.of(files)));
+        site.pass(15);
+        dieAfter(afterMs);
+
+        assertBothMovedOrNeither();
+    }
+
+    @ParameterizedTest
+    @MethodSource("moments")
+    void soDoesOneThatWaitsInDoubtOnceItsAlarmHasBeenAnswered(int afterMs) {
+        dieAfter(afterMs);
+        if (alarms().contains("override")) {
+            assertThat(drive.writes).isEmpty();
+            assertThat(fansPart()).isNotEqualTo(PartState.State.APPLIED);
+            site.ask(
+                    "b1",
+                    ShardRequest.newBuilder().setHandBack(HandBack.newBuilder().setDevice(FAN)));
+            site.pass(5);
+        }
+
+        assertBothMovedOrNeither();
+    }
+
+    private void dieAfter(int afterMs) {
         var unused = send(BOTH);
         site.clock.advance(afterMs * 1_000L);
         restartGateway();
+    }
 
+    private void assertBothMovedOrNeither() {
         boolean committed = site.lookUp("k").getDecision().getOutcome() == Outcome.COMMITTED;
         assertThat(drive.holding(1)).isEqualTo(committed ? 800 : 0);
         assertThat(site.moves("b1/damper")).hasSize(committed ? 1 : 0);

@@ -36,7 +36,7 @@ final class LookalikeColumns {
     private static final Pattern FRACTION = Pattern.compile("-?[0-9]*[.,][0-9]*[1-9][0-9]*|[0-9.,]+e-[0-9]+");
     private static final Pattern MAY_BE_A_PORT =
             Pattern.compile("(50[3-9]|5[1-9][0-9]|[6-9][0-9]{2}|[1-9][0-9]{3,4})([.,]0+)?");
-    private static final Pattern LABEL_OF_ANY_POINT = Pattern.compile("units?|description|notes?|comments?");
+    private static final Pattern LABEL_OF_ANY_POINT = Pattern.compile("units?|description|notes?|comments?|remarks?");
 
     /** A heading is matched by its letters and digits alone. The first row that fits it and the cell counts. */
     private static final List<Lookalike> KNOWN = List.of(
