@@ -55,6 +55,22 @@ class MovedRuleTest {
     }
 
     @Test
+    void aMatchWithSeveralNamesFiresForNoneAgain() {
+        SiteFiles site = Sites.of(
+                2,
+                RULE.formatted("when", "\"year\", ?n); or clock (\"monthday\", ?n", 1)
+                        .replace("; end", "; alarm named ?n; end"));
+        TestOperator operator = new TestOperator(PlacesTest.TWO_SITES, site);
+        operator.waitS(20);
+        assertThat(operator.notes(1, "b1")).as("for year and monthday").isEqualTo(2);
+
+        operator.apply(1, Sites.kept(site, "b2,north,"));
+
+        operator.waitS(20);
+        assertThat(operator.notes(1, "b1")).isEqualTo(2);
+    }
+
+    @Test
     void aTimerRunsOn() {
         SiteFiles site = Sites.of(2, RULE.formatted("when for 100s", ALWAYS, 1));
         TestOperator operator = new TestOperator(PlacesTest.TWO_SITES, site);

@@ -67,9 +67,9 @@ final class Definitions {
     }
 
     /** For a field of an {@code alarm} line that follows {@code measured} or {@code named}. */
-    void declare(Expression field, boolean measures, int number) {
+    void declare(Expression field, boolean isAMeasurement, int number) {
         for (String variable : field.variables()) {
-            (measures ? measured : named).add(variable);
+            (isAMeasurement ? measured : named).add(variable);
             if (measured.contains(variable) && named.contains(variable)) {
                 throw new SyntaxException(number, "?" + variable + " is both measured and named; leave one word out");
             }

@@ -55,7 +55,7 @@ public final class MovingRules {
             progress.setMatchedForUs(context.steadyUs() - Math.max(0, mark.getSinceSteadyUs()));
         }
         if (mark != null && mark.getFired()) {
-            progress.setFiredWith(mark.getSignature());
+            progress.setFiredWith(mark.getSignature()).addAllAlsoFiredWith(mark.getOthersList());
         }
         Long restingUs = context.state().restingSinceUs(rule);
         if (restingUs != null) {
@@ -79,6 +79,7 @@ public final class MovingRules {
                                     .setMatching(true)
                                     .setSinceSteadyUs(context.steadyUs() - progress.getMatchedForUs())
                                     .setFired(progress.hasFiredWith())
+                                    .addAllOthers(progress.getAlsoFiredWithList())
                                     .setSignature(progress.getFiredWith())));
         }
         Rule arrived = context.plan().rules().get(progress.getRule());
