@@ -79,7 +79,7 @@ class FrozenNodesTest {
         Stage stage = new Stage(folder).radio(seed, "").path(2, 0.1).wireDelayMs(random.nextInt(30));
         for (int probe = 0; probe < 8; probe++) {
             stage.probe("a/t" + probe, 100, 0);
-            for (long atMs = 6_000 + 500 * probe; atMs < 60_000; atMs += 4_000) {
+            for (long atMs = 6_000 + 500L * probe; atMs < 60_000; atMs += 4_000) {
                 stage.sample(atMs, "a/t" + probe, 9, "").sample(atMs + 1_500, "a/t" + probe, 0, "");
             }
         }

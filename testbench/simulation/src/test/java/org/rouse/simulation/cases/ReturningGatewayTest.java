@@ -17,7 +17,7 @@ class ReturningGatewayTest {
         Stage stage = new Stage(folder).withBackup("a/spare").allowanceUa(1_000);
         for (int probe = 0; probe < 20; probe++) {
             stage.probe("a/t" + probe, 100_000, 0);
-            for (long atMs = 5_000 + 10 * probe; atMs < 36_000; atMs += 200) {
+            for (long atMs = 5_000 + 10L * probe; atMs < 36_000; atMs += 200) {
                 stage.sample(atMs, "a/t" + probe, atMs, "");
             }
         }
