@@ -53,6 +53,44 @@ def condition_life(desk):
         _await_its_close(desk, "y", words)
 
 
+def each_name(desk):
+    """Three leaks begin while the earlier ones stand, the last under a new leader. They then end from the first on."""
+    marks = [desk.record.stamp() for _ in range(3)]
+
+    def active():
+        return [[alarm["active"] for alarm in _named(desk.building()["alarms"], f"leak {mark}")] for mark in marks]
+
+    for n, mark in enumerate(marks, 1):
+        desk.commit(f'put x/desk ("leak", {mark})')
+        desk.expect_within(BOUND_S, "each-name-has-an-alarm", f"the alarms of {n} leaks", active, [[True]] * n + [[]] * (3 - n))
+        if n == 2:
+            desk.fail_over()
+    for n, mark in enumerate(marks, 1):
+        desk.commit(f'get x/desk ("leak", {mark})')
+        desk.expect_within(BOUND_S, "each-name-has-an-alarm", f"the alarms once {n} have ended", active, [[False]] * n + [[True]] * (3 - n))
+    counts = [alarm["count"] for mark in marks for alarm in _named(desk.building()["alarms"], f"leak {mark}")]
+    desk.expect("each-name-has-an-alarm", "how often each was raised", counts, [1, 1, 1])
+
+
+def restored_alarm(desk):
+    """An alarm is acknowledged before a backup, and closes after it."""
+    mark = desk.record.stamp()
+    desk.commit(f'put x/desk ("leak", {mark})')
+    _acknowledge(desk, "x", _await_alarm(desk, "x", f"leak {mark}"))
+    backup = desk.must("GET", "/v1/backup")
+    desk.commit(f'get x/desk ("leak", {mark})')
+    _await_its_close(desk, "x", f"leak {mark}")
+    desk.must("PUT", "/v1/backup", backup)
+    for building in desk.cluster.buildings():
+        desk.resume(building)
+
+    def marks():
+        return [alarm["acknowledged"] for alarm in _named(desk.building()["alarms"], f"leak {mark}")]
+
+    desk.expect_within(BOUND_S, "restore-forgets-acknowledgements", "whether the alarm is acknowledged", marks, [False])
+    desk.commit(f'get x/desk ("leak", {mark})')
+
+
 def _named(alarms, words):
     return [alarm for alarm in alarms if words in (alarm["text"], f"{alarm['kind']} {alarm['subject']}")]
 
@@ -138,4 +176,5 @@ def stalled_log(desk):
 
 
 UNDER_FIRE = (alarm_life,)
-DRILLS = (condition_life, stalled_log)
+DRILLS = (condition_life, each_name, stalled_log)
+LAST_DRILLS = (restored_alarm,)

@@ -12,6 +12,7 @@ DAMPER, FAN, VALVE, PUMP = "x/lab/damper", "y/lab/fan", "x/skid/valve", "y/skid/
 LOOK_EVERY_S = 0.02
 VOTE_ARRIVES_S = 0.7
 RETRY_S = 6
+BLOCKED_WITHIN_S = 60
 
 
 def _put(device, position):
@@ -109,6 +110,25 @@ def rule_under_a_hold(desk):
     _expect_told(desk, f"client:h{base}")
     desk.expect_within(BOUND_S, "lasting-alarm-stays", "`blocked`, once the rule has committed", blocked, [])
     desk.commit('get x/desk ("vent", _)')
+
+
+def lesser_rule_is_blocked(desk):
+    """A `normal` rule waits for a person's hold, and its leader changes meanwhile."""
+    base, held, purge = (desk.record.stamp() for _ in range(3))
+    _clear(desk, base)
+    desk.carry_out(_hold(FAN, held, f" as client:h{held}"), priority="manual")
+    desk.commit(f'put x/desk ("purge", {purge})')
+    due = time.monotonic() + BLOCKED_WITHIN_S
+    desk.fail_over()
+
+    def blocked():
+        return [FAN in f"{alarm['subject']} {alarm['text']}" for alarm in desk.alarms_about("purge") if alarm["kind"] == "blocked"]
+
+    desk.expect_within(round(due - time.monotonic()), "blocked-is-told", "whether each `blocked` names the fan", blocked, [True])
+    desk.commit(f'release {FAN} ("position") as client:h{held}', priority="manual")
+    desk.expect_within(BOUND_S, "blocked-is-told", "the outputs after the release", lambda: _standing(desk), [purge, purge])
+    desk.expect_within(BOUND_S, "blocked-is-told", "`blocked` after the release", blocked, [])
+    desk.commit('get x/desk ("purge", _)')
 
 
 def safety_stands(desk):
@@ -237,4 +257,4 @@ def _commit_without_the_pump(desk, pool, lines, off_s):
 
 
 UNDER_FIRE = (hold_in_the_way, holds_together)
-DRILLS = (rule_under_a_hold, safety_stands, two_sources, late_pump)
+DRILLS = (rule_under_a_hold, lesser_rule_is_blocked, safety_stands, two_sources, late_pump)

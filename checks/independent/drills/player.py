@@ -10,7 +10,7 @@ from . import alarms, cluster, doubt, edits, holds, interlocks, plant, rationing
 NEED_VERSION_4 = holds.UNDER_FIRE + alarms.UNDER_FIRE + edits.UNDER_FIRE + interlocks.UNDER_FIRE
 UNDER_FIRE = requests.DRILLS + NEED_VERSION_4
 UNDER_LOAD = sum((each.DRILLS for each in (holds, alarms, edits, interlocks, rest, plant, doubt, rationing, cluster)), ())
-LAST = (cluster.after_the_restore,) + interlocks.LAST_DRILLS + cluster.LAST_DRILLS + rationing.LAST_DRILLS
+LAST = (cluster.after_the_restore,) + alarms.LAST_DRILLS + interlocks.LAST_DRILLS + cluster.LAST_DRILLS + rationing.LAST_DRILLS
 
 
 def name_of(drill):
