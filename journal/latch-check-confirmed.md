@@ -12,7 +12,7 @@ A client learns an id only from the commit, so a request that names it is newer.
 | Found in the first version | Now |
 |---|---|
 | A stage that was already waiting could pass a newer put, if its rule said `resets`. The old check failed that. | A stage names only puts from before its commit. |
-| The old check failed a firing that was `superseded` with no cause. The new one accepted any. | `one-result` fails every such firing. |
+| The old check failed a firing that was `superseded` with no cause. The new one accepted any. | `one-result` fails every firing that a `safety` put supersedes. |
 | No spoiled record had a second source, a stale id, a rule's name or a hold that names the put. | `SafetyChecksTest` has each. |
 
 | Weaker | Why |

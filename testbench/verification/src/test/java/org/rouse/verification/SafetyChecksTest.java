@@ -102,7 +102,7 @@ class SafetyChecksTest {
     }
 
     @Test
-    void noFiringIsSuperseded() {
+    void itSupersedesNoFiring() {
         PlantStory plant = new PlantStory("rule cook; when; rd a/s ('v', 2); do; " + OPEN + "; end\n");
         plant.client(10_000, SAFETY, SHUT);
         plant.aborts(11_000, "cook", null, "superseded", "a/valve");

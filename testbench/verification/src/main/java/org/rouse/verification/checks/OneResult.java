@@ -67,7 +67,8 @@ final class OneResult {
             return;
         }
         if (!attempt.committed()
-                && !(attempt.follows() != null && ThenOrder.SUPERSEDED.equals(attempt.reason()))
+                && !(ThenOrder.SUPERSEDED.equals(attempt.reason())
+                        && (attempt.follows() != null || EventsInOrder.mayBeSuperseded(history, attempt)))
                 && !(attempt.rule() != null
                         && ("missed".equals(attempt.reason()) || LoopSteps.WATCHING.equals(attempt.reason())))
                 && (attempt.reason() == null
