@@ -36,7 +36,7 @@ class OpenIdClientTest {
 
     private final RSAKey key = new RSAKeyGenerator(2048).generate();
     private final HttpServer provider =
-            HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+            HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final String issuer = "http://127.0.0.1:" + provider.getAddress().getPort();
     private final Map<String, String> pages = new ConcurrentHashMap<>();
 
