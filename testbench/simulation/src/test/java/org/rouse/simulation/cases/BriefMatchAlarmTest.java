@@ -27,7 +27,8 @@ class BriefMatchAlarmTest {
                 .device("a/x", "sensor", "0")
                 .withSensor("a/x", "w")
                 .actuators("a/fan")
-                .rules("rule vent; priority safety; when; rd a/x (\"v\", 1); rd a/x (\"w\", 1); do; put a/fan (\"v\", 1); end");
+                .rules(
+                        "rule vent; priority safety; when; rd a/x (\"v\", 1); rd a/x (\"w\", 1); do; put a/fan (\"v\", 1); end");
         for (long atMs = 5_000; atMs < 100_000; atMs += 5_003) {
             stage.sample(atMs - 2_000, "a/x", "v", 1)
                     .sample(atMs, "a/x", "w", 1)
