@@ -40,3 +40,12 @@ Each fails on 0.4.1, and passed with the same product and the mended check. Each
 | 86001139 | A slow commit with no stale vote was dated by its decision. | It is dated by `proposed`. |
 | 84000890 | A `when for 2s` on the absence of events was broken 1.9 s after their device first joined, and 2.8 s after it booted. The doubt was honest. | A first join excuses a timer's doubt for 45 s, also where the room's truth is not worked out. |
 | 86000389 | A lock outlasted a power cut of 76 s, and was shared by an attempt that began as the run ended. | Such an attempt is dated by the ids before it, as after a wipe. |
+
+## Sweeps
+
+| Build | Seeds | Failed |
+|---|---|---|
+| 0.4.1's product, first tries of the checks | 1,000 ordinary, 1,000 `--rooms`, 200 `--plant`, from 91000001 | The five above. Also 91000733 (`no-match-forgotten`, as on 0.4.1) and 91000912 (`no-bag-blocked`), which were not traced. |
+| `7be29525` | The same numbers, from 93000001 | 4. In 93000002 the soak's operator used one key twice. [93000511](bug-many-late-matches-share-a-record.md) and [93000692](bug-brief-match-raises-no-alarm.md) of `--rooms` are bugs. The fourth's number was not kept. |
+
+Only 93000692 needed one of the stricter checks. All were run without the rough seeds.

@@ -51,5 +51,16 @@ It was rewritten from the latch's contract. Its judge replays each device's `act
 A run in which no client was refused, or no client or rule reset a latch, has no verdict, and so fails.
 The judge of superseded firings is gone. In an upgrade, `safety` puts keep off the rules' outputs until cluster version 6, so no firing may be superseded there either.
 
+### Runs
+
+Each had 4 cells, on 8 cores that other work kept busy.
+
+| Build | Options | Result |
+|---|---|---|
+| `61ec338c` | CI's, 18 faults | 53 passed |
+| `63529f4c` | Seed 2, with the drills of holds, latches and interlocks, 21 faults | 63 passed. `rejoins-in-time` failed four times, the three shown by 5.5 to 7.4 s, with no core idle in 181 of 258 s. It was not run again. |
+| `0c94d509` | Seed 3, with the drills of alarms, `blocked`, a restored alarm and stalled logs, 9 faults | 61 passed |
+| `0c94d509` | Seed 4, `--upgrade-from` 0.4.1 `--mixed`, 15 faults | 53 passed |
+
 The first run had 299 latches: 110 were reset by clients, 71 by the operator and 61 by rules. There were 236 refusals, of which 29 came after a stale or partial reset.
 With the rules' names taken out of its record the judge found 61 violations, and with the clients' 202.

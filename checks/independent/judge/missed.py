@@ -78,7 +78,7 @@ def _may_be_a_summary(history, body):
         (verb, body.get("may_have_missed"), body.get("unheard")) == ("rd", True, [sensor])
         and changed <= {building} and not _calls_a_person(history, body["rule"])
         and (
-            not history.all("alarms")
+            not (history.all("alarms") or history.all("stock taken"))
             or any(alarm["kind"] == "skipped" and alarm["subject"] == building for alarm in open_alarms(history))
         )
     )
