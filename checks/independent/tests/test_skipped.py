@@ -50,6 +50,6 @@ class UnreadAlarms(Case):
         for t, ppm in enumerate((1001, 1, 1002, 2), 10):
             self.story.sense(t, CO2, "ppm", ppm)
         self.story.fail("air", 30, "missed", may_have_missed=True, unheard=[CO2])
-        self.breaks("missed-is-true")
+        self.breaks("missed-is-true", "no-silent-miss")
         self.story.forget("stock taken")
         self.breaks("recovers")
