@@ -19,4 +19,6 @@ if their counts meet and their 32-bit tags are equal too.
 **What would end it.** A copy cannot know that it was used, so no refusal can. Each uplink would have to be bound to its join's nonce. In the tag alone, a gateway whose log has lost the join could not read the device, nor tell it to join again.
 In the frame, it needs a new radio protocol, and rules out the short forms. Neither was built.
 
+**Mended in 0.5.0** by [marks](marked-lives.md), in radio protocol 5.
+
 **Test.** `JoinTest` gives one incarnation 75,000 times, and demands that the frames whose counts meet have different key streams. As an expected failure it demanded that no counts meet, which no device without memory can promise.

@@ -15,7 +15,7 @@ from visitors import Visitors
 FIRST_RELEASE = os.environ.get("ROUSE_0_1_0")
 SECOND_RELEASE = os.environ.get("ROUSE_0_2_0")
 THIRD_RELEASE = os.environ.get("ROUSE_0_3_0")
-FOURTH_RELEASE = os.environ.get("ROUSE_0_4_0")
+LAST_RELEASE = os.environ.get("ROUSE_0_4_1")
 NEXT_RELEASE = os.environ.get("ROUSE_NEXT")
 LAMPS = ["b1/lamp", "b1/pending", "b1/locked", "b1/slow", "b2/lamp"]
 SITE = {
@@ -130,26 +130,26 @@ class UpgradeTest(ClusterCase):
         self.assertEqual({node["release"] for node in status["coordinators"]}, {self.release})
         self.assertEqual(status["buildings"][0]["gateway_releases"], {"b1/gw": self.release, "b1/spare": self.release})
 
-    @unittest.skipUnless(FOURTH_RELEASE, "set ROUSE_0_4_0 to the launcher of a build of 0.4.0")
-    def test_a_loaded_cluster_of_the_fourth_release_can_go_back_before_its_last_node_and_is_upgraded_without_loss(self):
-        self.launcher = FOURTH_RELEASE
+    @unittest.skipUnless(LAST_RELEASE, "set ROUSE_0_4_1 to the launcher of a build of 0.4.1")
+    def test_a_loaded_cluster_of_the_last_release_can_go_back_before_its_last_node_and_is_upgraded_without_loss(self):
+        self.launcher = LAST_RELEASE
         self.write_site({**SITE, "rules/orders.rules": Clerks.BAGS})
         self.issue(5)
         self.coordinators = self.start_coordinators()
         with self.start_site() as visitors, Clerks(self) as clerks:
-            for self.launcher, numbers in (ROUSE, [1, 2, 3, 4]), (FOURTH_RELEASE, [1, 2, 3, 4]), (ROUSE, [5, 4, 3, 2, 1]):
+            for self.launcher, numbers in (ROUSE, [1, 2, 3, 4]), (LAST_RELEASE, [1, 2, 3, 4]), (ROUSE, [5, 4, 3, 2, 1]):
                 for number in numbers:
-                    self.assertEqual(self.rouse("status")["cluster_version"], 4)
+                    self.assertEqual(self.rouse("status")["cluster_version"], 5)
                     self.restart(number)
                     visitors.await_more(5)
                     clerks.await_more(20)
-            until("the version to rise", lambda: self.rouse("status")["cluster_version"] > 4)
+            until("the version to rise", lambda: self.rouse("status")["cluster_version"] > 5)
             for name in "b1/spare", "b1/gw":
                 self.gateways[name].stop()
                 self.start_gateway(name).printed("running")
                 visitors.await_more(20)
 
-        self.assert_each_admitted_once(visitors, f"from 0.4.0, beside {len(clerks.numbers)} orders")
+        self.assert_each_admitted_once(visitors, f"from 0.4.1, beside {len(clerks.numbers)} orders")
         self.assertCountEqual(clerks.filed(), [list(order) for order in clerks.numbers.items()])
         self.assertEqual(sorted(clerks.numbers.values()), list(range(len(clerks.numbers))))
         first = next(iter(clerks.numbers))
@@ -158,31 +158,9 @@ class UpgradeTest(ClusterCase):
         until("the whole audit", lambda: self.run_rouse("audit").returncode == 0)
         self.assertEqual([record["action"]["subject"] for record in self.rouse("audit", "apply")["records"]], ["site version 1"])
 
-        self.launcher = FOURTH_RELEASE
+        self.launcher = LAST_RELEASE
         self.coordinators[3].stop()
         self.assertEqual(self.start_coordinator(3).process.wait(120), 70)
-
-    @unittest.skipUnless(THIRD_RELEASE, "set ROUSE_0_3_0 to the launcher of a build of 0.3.0")
-    def test_a_cluster_of_the_third_release_is_upgraded_in_turn_while_rules_fire(self):
-        self.launcher = THIRD_RELEASE
-        self.write_site(SITE)
-        self.issue(5)
-        self.coordinators = self.start_coordinators()
-        with self.start_site() as visitors:
-            self.launcher = ROUSE
-            for number in self.apis:
-                self.assertEqual(self.rouse("status")["cluster_version"], 3)
-                self.restart(number)
-                visitors.await_more(5)
-            until("the version to rise", lambda: self.rouse("status")["cluster_version"] > 3)
-            for name in "b1/spare", "b1/gw":
-                self.gateways[name].stop()
-                self.start_gateway(name).printed("running")
-                visitors.await_more(20)
-
-        self.assert_each_admitted_once(visitors, "from 0.3.0")
-        until("the whole audit", lambda: self.run_rouse("audit").returncode == 0)
-        self.assertEqual([record["action"]["subject"] for record in self.rouse("audit", "apply")["records"]], ["site version 1"])
 
     @unittest.skipUnless(THIRD_RELEASE, "set ROUSE_0_3_0 to the launcher of a build of 0.3.0")
     def test_the_command_refuses_a_harmful_edit_that_a_catalog_of_the_third_release_would_take(self):
@@ -204,8 +182,8 @@ class UpgradeTest(ClusterCase):
         self.assertEqual(self.rouse("apply", "site", "--disarm", "admit", "--drop-tuples", "b1/admitted")["version"], 2)
         self.assertIn("b1/other would lose any tuple that is put just before", self.run_rouse("rollback").stderr)
 
-    @unittest.skipUnless(THIRD_RELEASE, "set ROUSE_0_3_0 to the launcher of a build of 0.3.0")
-    def test_firmware_of_the_third_release_is_served_and_its_flash_opens_on_the_new(self):
+    @unittest.skipUnless(LAST_RELEASE, "set ROUSE_0_4_1 to the launcher of a build of 0.4.1")
+    def test_firmware_of_the_last_release_is_served_and_its_flash_opens_on_the_new(self):
         def hold_both(level):
             lines = "; ".join(f'hold {lamp} ("level", {level}) for 10m' for lamp in ("b1/lamp", "b2/lamp"))
             return self.rouse("txn", "--wait", lines)["parts"]
@@ -218,16 +196,16 @@ class UpgradeTest(ClusterCase):
         self.start_coordinator(1)
         self.rouse("apply", "site")
         self.start_gateway("b1/gw")
-        self.launcher = THIRD_RELEASE
+        self.launcher = LAST_RELEASE
         devices = self.start_devices()
         self.launcher = ROUSE
         self.await_joined(6)
-        self.assertEqual(versions(), {"3"})
+        self.assertEqual(versions(), {"4"})
         self.assertEqual({part["state"] for part in hold_both(7)}, {"applied"})
 
         devices.stop()
         devices = self.start_devices()
-        until("the new firmware to be heard", lambda: versions() == {"4"})
+        until("the new firmware to be heard", lambda: versions() == {"5"})
 
         self.assertEqual(hold_both(8), [{"device": lamp, "state": "applied"} for lamp in ("b1/lamp", "b2/lamp")])
         self.assertNotIn("restore", devices.text())
@@ -300,7 +278,7 @@ class UpgradeTest(ClusterCase):
         self.launcher = ROUSE
         self.start_coordinators()
         # Under the first release's cluster version a put goes beneath a hold, so the badge must come after the rise.
-        until("the version to rise", lambda: self.rouse("status")["cluster_version"] > 4)
+        until("the version to rise", lambda: self.rouse("status")["cluster_version"] > 5)
         self.start_gateway("b1/gw")
         for firmware in cell, pending:
             kill(firmware)

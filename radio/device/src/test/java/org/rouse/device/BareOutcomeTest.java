@@ -12,7 +12,6 @@ import org.rouse.wire.BareOutcome;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.DownlinkPacker;
 import org.rouse.wire.Frame;
-import org.rouse.wire.GatewayLink;
 
 class BareOutcomeTest {
     private final Rig rig = Rig.joined();
@@ -44,7 +43,7 @@ class BareOutcomeTest {
         rig.tell(prepare(1, 1, put(DAMPER, 70)));
         DownlinkPacker packer = new DownlinkPacker();
         add(packer, ME, 1);
-        rig.deliver(rig.link.seal(rig.epoch, packer, address -> 100));
+        rig.deliver(rig.link.seal(rig.epoch, packer, address -> 100, any -> rig.mark));
 
         assertThat(rig.bag()).contains("position=20");
     }
@@ -76,14 +75,6 @@ class BareOutcomeTest {
         assertThat(rig.bag()).contains("position=70");
     }
 
-    @Test
-    void firmwareOfThePreviousVersionGetsNoBareOutcome() {
-        DownlinkPacker packer = new DownlinkPacker(Frame.MAX_PAYLOAD_BYTES, GatewayLink.PREVIOUS_VERSION);
-        add(packer, ME, 1);
-
-        assertThat(packer.items()).containsExactly(Rig.commit(1));
-    }
-
     private Frame bareCommit(int device, long number) {
         DownlinkPacker packer = new DownlinkPacker();
         add(packer, device, number);
@@ -92,7 +83,7 @@ class BareOutcomeTest {
     }
 
     private Frame seal(DownlinkPacker packer) {
-        return rig.link.seal(rig.epoch, packer, address -> 99 + address - ME);
+        return rig.link.seal(rig.epoch, packer, address -> 99 + address - ME, any -> rig.mark);
     }
 
     private boolean add(DownlinkPacker packer, int device, long number) {

@@ -21,6 +21,7 @@ import org.rouse.wire.Fragments;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayLink;
 import org.rouse.wire.Hints;
+import org.rouse.wire.Life;
 import org.rouse.wire.OfferClock;
 import org.rouse.wire.Op;
 import org.rouse.wire.ShortUplink;
@@ -64,13 +65,19 @@ final class Rig {
     long newestCount;
     long newestCountUs;
 
+    /** Of its last frame. */
+    int mark;
+
+    private Life life = Life.UNKNOWN;
     private long newestSample;
     private long newestNumber;
 
     Rig() {
         board.outputs.put(DAMPER, Value.of(20));
         board.air = frame -> {
-            GatewayLink.Received received = link.open(frame, new RightGuess()).orElseThrow();
+            GatewayLink.Received received =
+                    link.open(frame, new RightGuess(), life).orElseThrow();
+            mark = received.mark();
             assertThat(received.incarnation() == 0 || counters.add(frame.counter()))
                     .as("a fresh nonce")
                     .isTrue();
@@ -132,6 +139,7 @@ final class Rig {
         tell(new Downlink.Challenge(ME, nonce, 77));
         assertThat(last(Uplink.Join.class).token()).isEqualTo(77);
         Downlink welcome = new Downlink.Welcome(ME, nonce, ++incarnation, floor, List.of(3), tuples);
+        life = new Life(incarnation, nonce, true);
         Fragments.split(welcome).forEach(this::tell);
         board.runMs(150);
         return welcome;
@@ -153,7 +161,7 @@ final class Rig {
         for (Downlink item : items) {
             assertThat(packer.add(item)).as("room for %s", item).isTrue();
         }
-        return link.seal(epoch, packer, address -> 99 + address - ME);
+        return link.seal(epoch, packer, address -> 99 + address - ME, any -> mark);
     }
 
     /** Sends one frame, whether or not the device listens, and waits 20 ms. */

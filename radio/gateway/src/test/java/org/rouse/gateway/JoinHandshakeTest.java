@@ -17,8 +17,10 @@ import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
 import org.rouse.site.Point;
+import org.rouse.wire.DeviceLink;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.HardwareId;
+import org.rouse.wire.Uplink;
 
 class JoinHandshakeTest {
     private static final int DEVICES = 130;
@@ -51,7 +53,7 @@ class JoinHandshakeTest {
             }
             small.clock.advance(SECOND);
 
-            assertThat(TestCell.itemsOf(small.frames.get(0), "a0", 0))
+            assertThat(small.itemsOf(small.frames.get(0), "a0", 0))
                     .as("seed %d", seed)
                     .hasAtLeastOneElementOfType(Downlink.Challenge.class);
         }
@@ -128,6 +130,25 @@ class JoinHandshakeTest {
     }
 
     /** The counters alone differ, so no epoch that a lost log gives again can repeat a nonce. */
+    @Test
+    void aReportOfAnotherLifeWithTheSameIncarnationIsNotLogged() {
+        TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, new Link(1, 0));
+        long logged = cell.shard.device("a0").logged;
+        List<Uplink> report = List.of(new Uplink.Sample(logged + 1, Uplink.Sample.Kind.UNFIT, 0, null, false, 0));
+        DeviceLink recorded = cell.linkOf("a0");
+        recorded.setMark(recorded.markOf(cell.shard.device("a0").nonce + 1));
+
+        for (long count = DeviceLink.MAX_COUNT - 9; count < DeviceLink.MAX_COUNT; count++) {
+            cell.hear(recorded.seal(1, count, report, false));
+            cell.clock.advance(TestCell.SECOND);
+        }
+        assertThat(cell.shard.device("a0").logged).isEqualTo(logged);
+
+        cell.hear(cell.linkOf("a0").seal(1, DeviceLink.MAX_COUNT, report, false));
+        cell.clock.advance(TestCell.SECOND);
+        assertThat(cell.shard.device("a0").logged).isEqualTo(logged + 1);
+    }
+
     @Test
     void twoBootsThatAreGivenOneEpochShareNoNonce() {
         TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 3, new Link(1, 0));

@@ -95,7 +95,7 @@ class LateReadyTest {
         makeBusy();
         reboot();
         return cell.frames.stream()
-                .flatMap(frame -> TestCell.itemsOf(frame, "a0", 1).stream())
+                .flatMap(frame -> cell.itemsOf(frame, "a0", 1).stream())
                 .filter(Downlink.Briefing.class::isInstance)
                 .map(item -> ((Downlink.Briefing) item).clock())
                 .reduce((earlier, later) -> later)

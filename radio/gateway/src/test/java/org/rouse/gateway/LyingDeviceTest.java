@@ -12,7 +12,6 @@ import org.rouse.scenario.Fault;
 import org.rouse.scenario.Link;
 import org.rouse.tuples.Value;
 import org.rouse.wire.DeviceLink;
-import org.rouse.wire.HardwareId;
 import org.rouse.wire.Uplink;
 
 /** A device with faulty firmware still has its keys, so its frames pass their tags whatever is in them. */
@@ -30,8 +29,7 @@ class LyingDeviceTest {
     void extremeNumbersFromOneDeviceDoNotStopItsCell(Protocol protocol) {
         TestCell cell = TestCell.ofActuators(protocol, 2, new Link(1, 0));
         cell.fault("a0", Fault.Action.KILL, true);
-        long id = HardwareId.of("a0");
-        DeviceLink link = new DeviceLink(id, TestCell.SECRET.keysOf(id));
+        DeviceLink link = cell.linkOf("a0");
         for (int count = 10_000; count < 15_000; count++) {
             if (count % 100 == 0) {
                 cell.command(0, 1, count);

@@ -45,19 +45,21 @@ class MixedFirmwareTest {
 
     @ParameterizedTest
     @EnumSource
-    void onlyNewFirmwareIsToldAStagesAgeAndSaysWhenItsPartBegan(Protocol protocol) {
+    void bothVersionsAreToldAStagesAgeAndSayWhenTheirPartsBegan(Protocol protocol) {
         TestCell cell = mixed(protocol);
         cell.shard.timesCommits = true;
 
         cell.runUntil(cell.command(0, 3, 1)::isApplied, 10 * SECOND);
 
-        assertThat(cell.shard.began).hasSize(2);
+        assertThat(cell.shard.began).hasSize(3);
     }
 
     private static TestCell mixed(Protocol protocol) {
         TestCell cell = TestCell.ofActuators(protocol, 3, new Link(1, 0));
         cell.older.hardwareIds.add(OLDER);
-        reboot(cell);
+        cell.fault("a1", Action.WIPE, true);
+        cell.fault("a1", Action.WIPE, false);
+        cell.clock.advance(5 * SECOND);
         return cell;
     }
 

@@ -41,6 +41,7 @@ import org.rouse.wire.Downlink;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayRadio;
 import org.rouse.wire.HardwareId;
+import org.rouse.wire.Life;
 import org.rouse.wire.OlderFirmware;
 import org.rouse.wire.WakeAddress;
 
@@ -178,12 +179,20 @@ final class TestCell {
     }
 
     /** What a frame from a gateway says to the device, if that has this address. */
-    static List<Downlink> itemsOf(Frame frame, String device, int address) {
+    List<Downlink> itemsOf(Frame frame, String device, int address) {
+        DeviceLink link = linkOf(device);
+        if (address == 0) {
+            link.setMark(Life.UNMARKED);
+        }
+        return link.open(frame, address).map(DeviceLink.Received::items).orElse(List.of());
+    }
+
+    /** What a thief would get from the device as it is now. */
+    DeviceLink linkOf(String device) {
         long id = HardwareId.of(device, 1);
-        return new DeviceLink(id, SECRET.keysOf(id))
-                .open(frame, address)
-                .map(DeviceLink.Received::items)
-                .orElse(List.of());
+        DeviceLink link = new DeviceLink(id, SECRET.keysOf(id));
+        link.setMark(link.markOf(shard.device(device).nonce));
+        return link;
     }
 
     void runUntil(BooleanSupplier done, long mostUs) {

@@ -58,6 +58,7 @@ final class ToyShard {
         final List<Integer> reachableMs = new ArrayList<>();
         int incarnation;
         long nonce;
+        boolean marked;
         long next = 1;
         long logged;
 
@@ -164,6 +165,8 @@ final class ToyShard {
                         .setFloor(device.floor())
                         .setLoggedSample(device.logged)
                         .setRadioVersion(listedVersion)
+                        .setNonce(device.nonce)
+                        .setMarked(device.marked)
                         .build())
                 .toList();
     }
@@ -192,7 +195,7 @@ final class ToyShard {
                     decline(device, item.getOrphan());
                 }
             }
-            case JOIN -> join(device, item.getJoin());
+            case JOIN -> join(device, item.getJoin(), item.getMarked());
             case REACHABLE_MS -> device.reachableMs.add(item.getReachableMs());
             case SILENT -> device.silentAtUs.add(loop.nowUs());
             case PATH, RADIO_VERSION, SPENDING -> {}
@@ -258,14 +261,16 @@ final class ToyShard {
         }
     }
 
-    private void join(Device device, long nonce) {
+    private void join(Device device, long nonce, boolean marked) {
         if (device.nonce != nonce) {
             device.nonce = nonce;
+            device.marked = marked;
             device.incarnation++;
             device.logged = 0;
             device.pieces.clear();
         }
-        Welcome.Builder welcome = Welcome.newBuilder().setNonce(nonce).setIncarnation(device.incarnation);
+        Welcome.Builder welcome =
+                Welcome.newBuilder().setNonce(nonce).setMarked(device.marked).setIncarnation(device.incarnation);
         for (int point = 0; point < device.spec.getPointsCount(); point++) {
             if (device.spec.getPoints(point).hasInitial()) {
                 welcome.addTuplesBuilder()

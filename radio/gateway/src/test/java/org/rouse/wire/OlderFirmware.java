@@ -14,6 +14,9 @@ public final class OlderFirmware {
 
     private final CellSecret secret;
 
+    /** Of the real firmware behind it, by its last long frame. */
+    private int mark;
+
     public OlderFirmware(CellSecret secret) {
         this.secret = secret;
     }
@@ -29,16 +32,19 @@ public final class OlderFirmware {
             long drawn = new ByteReader(clear).fixed(Long.BYTES);
             byte[] plain = own.open(Nonces.join(VERSION, drawn, frame.counter()), frame, Long.BYTES, NOTHING)
                     .orElseThrow();
+            mark = Life.UNMARKED;
             byte[] nonce = Nonces.join(PREVIOUS_VERSION, drawn, frame.counter());
             return own.seal(nonce, frame.source(), frame.counter(), clear, plain, NOTHING);
         }
         byte[] plain = new UplinkCipher(own, VERSION).peek(frame);
-        return ShortUplink.isShort(plain)
-                ? new Frame(frame.source(), frame.counter(), 0, frame.payload())
-                : seal(frame.source(), frame.counter(), plain);
+        if (ShortUplink.isShort(plain)) {
+            return new Frame(frame.source(), frame.counter(), 0, frame.payload());
+        }
+        mark = new UplinkCipher(own, VERSION).markOn(frame, plain, NOTHING);
+        return seal(frame.source(), frame.counter(), plain);
     }
 
-    /** What they cannot open reaches them as noise. What they can, no other device can. */
+    /** What they cannot open, and a bare outcome, reaches them as noise. What they can, no other device can. */
     public Frame downlink(Frame frame, List<Long> addressees) {
         List<Long> older = addressees.stream().filter(hardwareIds::contains).toList();
         if (older.isEmpty()) {
@@ -51,16 +57,13 @@ public final class OlderFirmware {
             return new Frame(frame.source(), frame.counter(), 0, frame.payload());
         }
         List<Downlink> items = DownlinkParser.parse(plain);
-        if (items.stream().anyMatch(item -> item instanceof Downlink.Commit commit && commit.age() != null)) {
-            throw new IllegalStateException("firmware of the previous version cannot read a stage's age");
-        }
-        int tag = own.tag(Nonces.addressee(VERSION, frame.source(), frame.counter()), plain);
+        int tag = own.tag(Nonces.addressee(VERSION, frame.source(), frame.counter()), plain) ^ mark;
         return new TaggedItems(items, new Bytes(plain), List.of(tag))
                 .seal(cell, VERSION, frame.source(), frame.counter());
     }
 
     private Frame seal(long hardwareId, long counter, byte[] plain) {
         return new UplinkCipher(new FrameCipher(secret.uplinkKey(hardwareId)), PREVIOUS_VERSION)
-                .seal(hardwareId, counter, plain, NOTHING);
+                .seal(hardwareId, counter, plain, NOTHING, Life.UNMARKED);
     }
 }

@@ -24,6 +24,7 @@ public final class DeviceLink {
     private final UplinkCipher uplink;
     private final Drops drops = new Drops();
 
+    private int mark = Life.UNMARKED;
     private long epoch;
     private ReplayWindow window = new ReplayWindow();
 
@@ -36,15 +37,21 @@ public final class DeviceLink {
     /**
      * A frame from the newest gateway heard since power came on, with the items of all its devices.
      *
-     * @param proven it bears this device's own key. Otherwise any device of the cell may have made it, and it has only the
-     *     items for {@link Downlink#EVERYONE}
+     * @param proven it bears this device's own key and mark. Otherwise it may be a recording, or any device of the cell may have made
+     *     it, and it only asks the device to listen or to answer
      */
     public record Received(int epoch, long counter, List<Downlink> items, boolean proven) {}
 
-    private record Opened(List<Downlink> items, boolean proven) {}
+    private enum Proof {
+        OF_THIS_LIFE,
+        OF_THIS_DEVICE,
+        OF_THE_CELL
+    }
+
+    private record Opened(List<Downlink> items, Proof proof) {}
 
     /** A bare outcome that does not fit is most likely a spare copy, so it is not counted as forged. */
-    private static final Opened FOR_OTHERS = new Opened(List.of(), false);
+    private static final Opened FOR_OTHERS = new Opened(List.of(), Proof.OF_THE_CELL);
 
     public DeviceLink(long hardwareId, DeviceKeys keys) {
         this.hardwareId = hardwareId;
@@ -88,8 +95,8 @@ public final class DeviceLink {
         byte[] whole = UplinkCodec.payload(items);
         Optional<byte[]> brief = abbreviates ? ShortUplink.abbreviate(items) : Optional.empty();
         return brief.isPresent()
-                ? uplink.seal(hardwareId, counter, brief.get(), whole)
-                : uplink.seal(hardwareId, counter, whole, FrameCipher.NOTHING);
+                ? uplink.seal(hardwareId, counter, brief.get(), whole, mark)
+                : uplink.seal(hardwareId, counter, whole, FrameCipher.NOTHING, mark);
     }
 
     /** The caller never uses a count twice with one nonce. */
@@ -131,7 +138,38 @@ public final class DeviceLink {
         if (opened.equals(FOR_OTHERS)) {
             return drops.dropped(Cause.MISREAD);
         }
-        return opened.proven ? takeProven(frame, opened.items) : takeUnproven(frame, opened.items);
+        if (opened.proof == Proof.OF_THIS_LIFE) {
+            return takeProven(frame, opened.items);
+        }
+        outdated = opened.proof == Proof.OF_THIS_DEVICE && frame.source() < epoch;
+        return takeUnproven(
+                frame,
+                opened.proof == Proof.OF_THIS_DEVICE ? summons(opened.items, address) : forEveryone(opened.items));
+    }
+
+    /** Its gateway does not know its mark, and will learn that from any answer. Pieces of a welcome are only spare copies. */
+    private static List<Downlink> summons(List<Downlink> items, int address) {
+        List<Downlink> own = items.stream()
+                .filter(item -> item.device() == address || item.device() == Downlink.EVERYONE)
+                .filter(item -> !(item instanceof Downlink.Welcome || item instanceof Downlink.Fragment))
+                .toList();
+        List<Downlink> attend =
+                own.stream().filter(Downlink.Attend.class::isInstance).toList();
+        return attend.isEmpty() && !own.isEmpty() ? List.of(new Downlink.Ping(address)) : attend;
+    }
+
+    private static List<Downlink> forEveryone(List<Downlink> items) {
+        return items.stream().filter(item -> item.device() == Downlink.EVERYONE).toList();
+    }
+
+    /** The mark of the {@link Life} that begins with a welcome for this nonce. */
+    public int markOf(long nonce) {
+        return Life.markOf(own, nonce);
+    }
+
+    /** Seals and opens frames with this mark from now on. */
+    public void setMark(int ofItsLife) {
+        mark = ofItsLife;
     }
 
     /** For a device that has just started, and has this epoch in its flash. Any frame of an earlier one is a recording. */
@@ -165,15 +203,12 @@ public final class DeviceLink {
 
     /** Its epoch and counter may be a thief's, so they have no bearing on proven frames. */
     private Optional<Received> takeUnproven(Frame frame, List<Downlink> items) {
-        List<Downlink> forAll = items.stream()
-                .filter(item -> item.device() == Downlink.EVERYONE)
-                .toList();
         if (frame.source() < epoch || (frame.source() == unprovenEpoch && frame.counter() <= unprovenCounter)) {
             return drops.dropped(Cause.REPLAYED);
         }
         unprovenEpoch = frame.source();
         unprovenCounter = frame.counter();
-        return Optional.of(new Received((int) frame.source(), frame.counter(), forAll, false));
+        return Optional.of(new Received((int) frame.source(), frame.counter(), items, false));
     }
 
     private @Nullable Opened open(Frame frame, int address, BareOutcome.@Nullable Subject lowestLock, int version) {
@@ -191,19 +226,22 @@ public final class DeviceLink {
         List<Integer> named = TaggedItems.addresses(content.items());
         if (address == 0 ? !named.isEmpty() : named.contains(address)) {
             int tag = own.tag(nonce, content.encoded().toArray());
-            if (address == 0 ? content.tags().contains(tag) : content.hasTag(address, tag)) {
-                return new Opened(content.items(), true);
+            if (address == 0 ? content.tags().contains(tag) : content.hasTag(address, tag ^ mark)) {
+                return new Opened(content.items(), Proof.OF_THIS_LIFE);
+            }
+            if (address != 0 && content.hasTag(address, tag)) {
+                return new Opened(content.items(), Proof.OF_THIS_DEVICE);
             }
         } else if (lowestLock != null) {
-            BareOutcome outcome = content.bareWith(bare -> own.tag(nonce, bare.encodedInFull(lowestLock)));
+            BareOutcome outcome = content.bareWith(bare -> own.tag(nonce, bare.encodedInFull(lowestLock)) ^ mark);
             if (outcome != null) {
-                return new Opened(outcome.inFull(lowestLock), true);
+                return new Opened(outcome.inFull(lowestLock), Proof.OF_THIS_LIFE);
             }
         }
         if (named.contains(Downlink.EVERYONE)
                 && content.hasTag(
                         Downlink.EVERYONE, cell.tag(nonce, content.encoded().toArray()))) {
-            return new Opened(content.items(), false);
+            return new Opened(content.items(), Proof.OF_THE_CELL);
         }
         return version == Nonces.VERSION && !content.bare().isEmpty() && !named.contains(address) ? FOR_OTHERS : null;
     }

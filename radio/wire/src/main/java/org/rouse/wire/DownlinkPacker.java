@@ -87,9 +87,7 @@ public final class DownlinkPacker {
 
     /** Adds an outcome that goes bare as long as the frame has nothing else for its device, and otherwise as these items. */
     public boolean add(BareOutcome outcome, BareOutcome.Subject subject, List<Downlink> otherwise) {
-        if (version != GatewayLink.VERSION
-                || bareFor(subject.device()) != null
-                || TaggedItems.names(items, items.size(), subject.device())) {
+        if (bareFor(subject.device()) != null || TaggedItems.names(items, items.size(), subject.device())) {
             return addAll(otherwise);
         }
         List<Bare> run = bare.computeIfAbsent(outcome, first -> new ArrayList<>());

@@ -8,18 +8,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import org.rouse.wire.Drops.Cause;
 
 /** A gateway's end of its cell's radio links: it seals frames for devices, and opens theirs. All of it is soft state. */
 public final class GatewayLink {
     /** Of the radio protocol. */
-    public static final int VERSION = 4;
+    public static final int VERSION = 5;
 
-    /** A gateway serves firmware of this version too. It counts every hold from when it hears of it. */
-    public static final int PREVIOUS_VERSION = 3;
+    /** A gateway serves firmware of this version too. It has no marks, so nothing tells one {@link Life} from another. */
+    public static final int PREVIOUS_VERSION = 4;
 
     /** Those that are not served, but whose frames are told from forgeries. */
-    private static final List<Integer> FOREIGN_VERSIONS = List.of(1, 2, VERSION + 1);
+    private static final List<Integer> FOREIGN_VERSIONS = List.of(1, 2, 3, VERSION + 1);
 
     private final CellSecret secret;
     private final FrameCipher downlink;
@@ -41,6 +42,7 @@ public final class GatewayLink {
             long hardwareId,
             int version,
             int incarnation,
+            int mark,
             long count,
             List<Uplink> items,
             boolean wasShort,
@@ -49,10 +51,12 @@ public final class GatewayLink {
     private static final class Sender {
         final FrameCipher cipher;
         final ReplayWindow window = new ReplayWindow();
+        final HeardMarks marks;
         int version;
 
         Sender(FrameCipher cipher) {
             this.cipher = cipher;
+            marks = new HeardMarks(cipher);
         }
 
         /** The likelier first. */
@@ -80,8 +84,9 @@ public final class GatewayLink {
      *
      * @param epoch issued by the log to this boot of this gateway, and never used through another instance
      * @param hardwareIds gives that of each address in the items
+     * @param marks gives the mark to speak to each address with. It is asked once for each, unless the frame's version has no marks
      */
-    public Frame seal(int epoch, DownlinkPacker items, IntToLongFunction hardwareIds) {
+    public Frame seal(int epoch, DownlinkPacker items, IntToLongFunction hardwareIds, IntUnaryOperator marks) {
         if (epoch <= 0 || epoch < this.epoch) {
             throw new IllegalArgumentException("epoch " + epoch + " was never issued, or is older than " + this.epoch);
         }
@@ -89,28 +94,33 @@ public final class GatewayLink {
         counter++;
         byte[] payload = items.payload();
         byte[] nonce = Nonces.addressee(items.version(), epoch, counter);
+        IntUnaryOperator markAt =
+                address -> address == Downlink.EVERYONE || items.version() < Nonces.FIRST_MARKED_VERSION
+                        ? Life.UNMARKED
+                        : marks.applyAsInt(address);
         List<Integer> tags = new ArrayList<>();
         for (int address : TaggedItems.addresses(items.items())) {
-            tags.add(cipherOf(address, hardwareIds).tag(nonce, payload));
+            tags.add(cipherOf(address, hardwareIds).tag(nonce, payload) ^ markAt.applyAsInt(address));
         }
         List<BareOutcome> bare = new ArrayList<>();
         for (DownlinkPacker.Bare one : items.bare()) {
             bare.add(one.outcome());
             tags.add(cipherOf(one.subject().device(), hardwareIds)
-                    .tag(nonce, one.outcome().encodedInFull(one.subject())));
+                            .tag(nonce, one.outcome().encodedInFull(one.subject()))
+                    ^ markAt.applyAsInt(one.subject().device()));
         }
         return new TaggedItems(bare, items.items(), new Bytes(payload), tags)
                 .seal(downlink, items.version(), epoch, counter);
     }
 
-    /** Nothing if the frame is forged, repeated, misread or malformed. A forged frame's sender is not remembered. */
-    public Optional<Received> open(Frame frame, ShortUplink.Guess guess) {
-        Sender sender = senders.get(frame.source());
-        if (sender == null) {
-            sender = newSender(frame.source());
-        }
+    /**
+     * Nothing if the frame is forged, repeated, misread, malformed or of another life than the logged one with the same incarnation.
+     * Its sender is remembered, so the caller passes only frames of the cell's devices.
+     */
+    public Optional<Received> open(Frame frame, ShortUplink.Guess guess, Life life) {
+        Sender sender = senders.computeIfAbsent(frame.source(), this::newSender);
         try {
-            return incarnation(frame) == 0 ? openJoin(sender, frame) : openJoined(sender, frame, guess);
+            return incarnation(frame) == 0 ? openJoin(sender, frame) : openJoined(sender, frame, guess, life);
         } catch (MalformedException e) {
             return drops.dropped(Cause.MALFORMED);
         }
@@ -120,6 +130,10 @@ public final class GatewayLink {
     public int versionOf(long hardwareId) {
         Sender sender = senders.get(hardwareId);
         return sender == null ? 0 : sender.version;
+    }
+
+    public int markOf(long hardwareId, Life life) {
+        return senders.computeIfAbsent(hardwareId, this::newSender).marks.of(life);
     }
 
     public static boolean serves(int version) {
@@ -140,44 +154,64 @@ public final class GatewayLink {
         return new Sender(new FrameCipher(secret.uplinkKey(hardwareId)));
     }
 
-    private Optional<Received> openJoined(Sender sender, Frame frame, ShortUplink.Guess guess) {
+    /** What a frame says, and the mark that it bears, if it is of this version. */
+    private record Reading(int version, byte[] plain, List<Uplink> meant, int mark) {}
+
+    private Optional<Received> openJoined(Sender sender, Frame frame, ShortUplink.Guess guess, Life life) {
+        boolean isExact = HeardMarks.isExact(life, incarnation(frame));
+        Reading current = null;
         boolean mayBeMisread = false;
-        for (int version : sender.servedVersions()) {
+        for (int version : isExact ? List.of(VERSION) : sender.servedVersions()) {
             UplinkCipher cipher = new UplinkCipher(sender.cipher, version);
             byte[] plain = cipher.peek(frame);
             List<Uplink> meant = ShortUplink.isShort(plain) ? ShortUplink.expand(plain, guess) : List.of();
-            if (cipher.isAuthentic(frame, plain, UplinkCodec.payload(meant))) {
-                return take(sender, frame, version, plain, meant);
+            Reading reading =
+                    new Reading(version, plain, meant, cipher.markOn(frame, plain, UplinkCodec.payload(meant)));
+            if (version == VERSION
+                    ? sender.marks.accepts(reading.mark, life, incarnation(frame))
+                    : reading.mark == Life.UNMARKED) {
+                return take(sender, frame, reading);
             }
+            current = version == VERSION ? reading : current;
             mayBeMisread |= !meant.isEmpty();
+        }
+        if (!isExact && current != null && sender.marks.learns(current.mark, frame.counter())) {
+            return take(sender, frame, current);
         }
         return reject(sender, frame, mayBeMisread ? Cause.MISREAD : Cause.FORGED);
     }
 
-    private Optional<Received> take(Sender sender, Frame frame, int version, byte[] plain, List<Uplink> meant) {
+    private Optional<Received> take(Sender sender, Frame frame, Reading reading) {
         if (!sender.window.accept(frame.counter())) {
             return drops.dropped(Cause.REPLAYED);
         }
         boolean overtaken = sender.window.isBehind(frame.counter());
         if (!overtaken) {
-            heard(sender, frame, version);
+            sender.version = reading.version;
         }
         long count = frame.counter() & DeviceLink.MAX_COUNT;
-        List<Uplink> items = meant.isEmpty() ? UplinkCodec.parse(plain) : meant;
-        return Optional.of(
-                new Received(frame.source(), version, incarnation(frame), count, items, !meant.isEmpty(), overtaken));
+        List<Uplink> items = reading.meant.isEmpty() ? UplinkCodec.parse(reading.plain) : reading.meant;
+        return Optional.of(new Received(
+                frame.source(),
+                reading.version,
+                incarnation(frame),
+                reading.mark,
+                count,
+                items,
+                !reading.meant.isEmpty(),
+                overtaken));
     }
 
     private Optional<Received> openJoin(Sender sender, Frame frame) {
         for (int version : sender.servedVersions()) {
             Optional<byte[]> plain = openJoin(sender, frame, version);
             if (plain.isPresent()) {
-                heard(sender, frame, version);
+                sender.version = version;
                 ByteReader in = new ByteReader(plain.get());
                 Uplink join = new Uplink.Join(
                         joinNonce(frame), (int) in.fixed(4), in.natural(), in.hasMore() ? ValueCodec.read(in) : null);
-                return Optional.of(
-                        new Received(frame.source(), version, 0, frame.counter(), List.of(join), false, false));
+                return Optional.of(new Received(
+                        frame.source(), version, 0, Life.UNMARKED, frame.counter(), List.of(join), false, false));
             }
         }
         return reject(sender, frame, Cause.FORGED);
@@ -193,16 +227,11 @@ public final class GatewayLink {
                     ? openJoin(sender, frame, version).isPresent()
                     : new UplinkCipher(sender.cipher, version).isAuthentic(frame);
             if (isAuthentic) {
-                heard(sender, frame, version);
+                sender.version = version;
                 return drops.dropped(Cause.OTHER_VERSION);
             }
         }
         return drops.dropped(otherwise);
-    }
-
-    private void heard(Sender sender, Frame frame, int version) {
-        sender.version = version;
-        senders.put(frame.source(), sender);
     }
 
     private static int incarnation(Frame frame) {

@@ -12,6 +12,10 @@ final class Nonces {
     private static final int JOIN = 2;
     private static final int UPLINK_MASK = 3;
     private static final int ADDRESSEE = 4;
+    private static final int MARK = 5;
+
+    /** A life can outlast an update of its firmware, so its mark stays that of this version. */
+    static final int FIRST_MARKED_VERSION = 5;
 
     private Nonces() {}
 
@@ -42,6 +46,11 @@ final class Nonces {
     /** A blank device has nothing to count from, so it draws 64 bits at each boot. */
     static byte[] join(int version, long drawn, long count) {
         return begin(version, JOIN).fixed(drawn, 8).fixed(count, 4).toArray();
+    }
+
+    /** For the mark of a {@link Life}, which is never sent. */
+    static byte[] mark(long drawn) {
+        return begin(FIRST_MARKED_VERSION, MARK).fixed(drawn, 8).fixed(0, 4).toArray();
     }
 
     private static ByteWriter begin(int version, int kind) {

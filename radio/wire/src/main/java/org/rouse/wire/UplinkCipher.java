@@ -19,8 +19,8 @@ final class UplinkCipher {
     }
 
     /** {@code unsent} is covered by the tag, so the receiver must know it. */
-    Frame seal(long source, long counter, byte[] plain, byte[] unsent) {
-        int tag = tag(counter, plain, unsent);
+    Frame seal(long source, long counter, byte[] plain, byte[] unsent, int mark) {
+        int tag = tag(counter, plain, unsent) ^ mark;
         return new Frame(source, counter, tag, cipher.mask(Nonces.uplinkMask(version, tag, counter), plain));
     }
 
@@ -29,8 +29,9 @@ final class UplinkCipher {
         return cipher.mask(Nonces.uplinkMask(version, frame.tag(), frame.counter()), frame.payload());
     }
 
-    boolean isAuthentic(Frame frame, byte[] plain, byte[] unsent) {
-        return tag(frame.counter(), plain, unsent) == frame.tag();
+    /** The mark of the {@link Life} that made the frame. It is random if the frame is forged. */
+    int markOn(Frame frame, byte[] plain, byte[] unsent) {
+        return tag(frame.counter(), plain, unsent) ^ frame.tag();
     }
 
     /** For naming the version of firmware that is not served. Up to version 2 a frame was plain CCM. */
@@ -38,7 +39,7 @@ final class UplinkCipher {
         return version <= LAST_PLAIN_VERSION
                 ? cipher.open(Nonces.uplink(version, frame.counter()), frame, 0, NOTHING)
                         .isPresent()
-                : isAuthentic(frame, peek(frame), NOTHING);
+                : markOn(frame, peek(frame), NOTHING) == Life.UNMARKED;
     }
 
     private int tag(long counter, byte[] plain, byte[] unsent) {

@@ -70,7 +70,7 @@ class StolenKeysTest {
     void aFrameOfThePreviousVersionIsNeverTaken() {
         DownlinkPacker older = new DownlinkPacker(Frame.MAX_PAYLOAD_BYTES, GatewayLink.PREVIOUS_VERSION);
         older.add(COMMIT);
-        Frame frame = gateway.seal(1, older, address -> address);
+        Frame frame = gateway.seal(1, older, address -> address, any -> Life.UNMARKED);
 
         assertThat(victim.open(frame, VICTIM)).isEmpty();
         assertThat(victim.open(frame, BLANK)).isEmpty();
@@ -95,7 +95,7 @@ class StolenKeysTest {
         assertThat(victim.open(frame, BLANK)).isEmpty();
     }
 
-    /** The frames are those of the manual for version 3. */
+    /** The frames are those of the manual for version 4. */
     @Test
     void theGatewayStillSpeaksThePreviousVersionByteForByte() {
         HexFormat hex = HexFormat.of();
@@ -104,14 +104,28 @@ class StolenKeysTest {
         DownlinkPacker older = new DownlinkPacker(Frame.MAX_PAYLOAD_BYTES, GatewayLink.PREVIOUS_VERSION);
         older.add(new Downlink.Commit(3, 300, Downlink.Ack.LAZY, null));
 
-        assertThat(link.seal(7, older, address -> id)).isEqualTo(new Frame(7, 1, 0x0d5ac868, hex.parseHex("ed7194d7")));
+        assertThat(link.seal(7, older, address -> id, any -> Life.UNMARKED))
+                .isEqualTo(new Frame(7, 1, 0x974b5722, hex.parseHex("754d73b6")));
         assertThat(List.of(
-                        new Frame(id, 0x20000005, 0x7b3983b5, hex.parseHex("a97a3e")),
-                        new Frame(id, 1, 0x79b89aa2, hex.parseHex("010203040506070879acfd5a5071")),
-                        new Frame(id, 0x20000006, 0xf68e7bfa, hex.parseHex("cc57"))))
-                .allMatch(frame ->
-                        link.open(frame, new Guessing(300, 1, 1_000, 100)).isPresent());
+                        new Frame(id, 0x20000005, 0x94cbe14e, hex.parseHex("a81831")),
+                        new Frame(id, 1, 0xec03507e, hex.parseHex("0102030405060708270558235785")),
+                        new Frame(id, 0x20000006, 0x0890127c, hex.parseHex("da31"))))
+                .allMatch(frame -> link.open(frame, new Guessing(300, 1, 1_000, 100), Life.UNKNOWN)
+                        .isPresent());
         assertThat(link.versionOf(id)).isEqualTo(GatewayLink.PREVIOUS_VERSION);
+    }
+
+    /** The frames are those of the manual for version 3. */
+    @Test
+    void firmwareOfVersion3IsNamedAndNotServed() {
+        HexFormat hex = HexFormat.of();
+        long id = 0x0011223344556677L;
+        GatewayLink link = new GatewayLink(new CellSecret(hex.parseHex("000102030405060708090a0b0c0d0e0f")), 0);
+
+        assertThat(link.open(
+                        new Frame(id, 0x20000005, 0x7b3983b5, hex.parseHex("a97a3e")), Guessing.NOTHING, Life.UNKNOWN))
+                .isEmpty();
+        assertThat(link.versionOf(id)).isEqualTo(3);
     }
 
     /** The frames are those of the manual for version 2. */
@@ -124,13 +138,14 @@ class StolenKeysTest {
         assertThat(List.of(
                         new Frame(id, 0x20000005, 0xd311baeb, hex.parseHex("57f686")),
                         new Frame(id, 1, 0xe793b203, hex.parseHex("01020304050607087aabc43deeb0"))))
-                .allMatch(frame -> link.open(frame, Guessing.NOTHING).isEmpty());
+                .allMatch(frame ->
+                        link.open(frame, Guessing.NOTHING, Life.UNKNOWN).isEmpty());
         assertThat(link.drops().count(Drops.Cause.OTHER_VERSION)).isEqualTo(2);
         assertThat(link.versionOf(id)).isEqualTo(2);
     }
 
     private Frame genuine(Downlink... items) {
-        return gateway.seal(1, pack(items), address -> address);
+        return gateway.seal(1, pack(items), address -> address, any -> Life.UNMARKED);
     }
 
     private Frame forged(int epoch, Downlink... items) {

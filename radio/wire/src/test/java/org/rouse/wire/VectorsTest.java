@@ -33,7 +33,7 @@ class VectorsTest {
         uplinkPayloads();
         sealedFrames();
         List<String> documented = Files.readAllLines(Path.of("../../docs/reference/radio-protocol.md")).stream()
-                .filter(line -> line.matches("[DUKF]\\d+ {2}.*"))
+                .filter(line -> line.matches("[DUKMF]\\d+ {2}.*"))
                 .toList();
         assertThat(String.join("\n", documented)).isEqualTo(String.join("\n", vectors));
     }
@@ -108,12 +108,22 @@ class VectorsTest {
         DownlinkPacker commit = new DownlinkPacker();
         commit.add(new Downlink.Commit(3, 300, Downlink.Ack.LAZY, null));
         DeviceLink device = new DeviceLink(HARDWARE_ID, keys);
-        frame("F1", new GatewayLink(secret, 0).seal(7, commit, address -> HARDWARE_ID));
+        int mark = device.markOf(NONCE);
+        device.setMark(mark);
+        vectors.add("M1  %08x".formatted(mark));
+        frame("F1", new GatewayLink(secret, 0).seal(7, commit, address -> HARDWARE_ID, any -> mark));
         frame("F2", device.seal(2, 5, List.of(new Uplink.Over(300)), true));
         frame("F3", device.sealJoin(1, new Uplink.Join(NONCE, 0x0a0b0c0d, 4321, null)));
         frame("F4", device.seal(2, 6, READY, true));
         commit.add(new Downlink.Release(4, 41));
-        frame("F5", new GatewayLink(secret, 0).seal(8, commit, address -> HARDWARE_ID + address - 3));
+        frame(
+                "F5",
+                new GatewayLink(secret, 0)
+                        .seal(
+                                8,
+                                commit,
+                                address -> HARDWARE_ID + address - 3,
+                                address -> address == 3 ? mark : Life.UNMARKED));
     }
 
     private static Downlink prepare(int device, long number, Op op) {

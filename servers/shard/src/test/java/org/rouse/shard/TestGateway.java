@@ -17,6 +17,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.HighWater;
+import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardItem;
@@ -58,6 +59,7 @@ final class TestGateway {
     /** How long a roster waits before the gateway reads the leader's clock from it. */
     long rosterDelayMs;
 
+    List<Member> members = List.of();
     private int newestVersion = Release.NEWEST_VERSION;
     int strain;
     int rosters;
@@ -246,6 +248,7 @@ final class TestGateway {
             rostersToLose--;
         } else if (message.hasRoster()) {
             session = message.getRoster().getSession();
+            members = message.getRoster().getMembersList();
             batch = 0;
             leaderAheadUs = message.getRoster().getStampUs() - campus.clock.nowUs() - rosterDelayMs * 1000;
             muteUntilUs = campus.clock.nowUs() + rosterDelayMs * 1000;

@@ -14,7 +14,7 @@ import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.tuples.Nameplate;
 
-/** The gateway here acknowledges as firmware of protocol 3 does, without saying when a part began, unless a test speaks for it. */
+/** The gateway here acknowledges without saying when a part began, unless a test speaks for it. */
 class TimedPartsTest {
     private static final String FAN = "hold a/fan (\"v\", 1) for 10s; ";
     private static final String BOTH = FAN + "hold a/lamp (\"v\", 1) for 10s";
@@ -38,17 +38,7 @@ class TimedPartsTest {
     }
 
     @Test
-    void oldFirmwareIsToldToUnlockOnceItsHoldsAreOver() {
-        boot(Nameplate.SPEAKS_PROTOCOL_3);
-        campus.gateway("a").asleep.add("a/lamp");
-        send(BOTH, 10_500);
-
-        assertThat(parts()).containsExactly("APPLIED", "DROPPED");
-        assertThat(campus.gateway("a").told).contains("release a/lamp");
-    }
-
-    @Test
-    void newFirmwareIsLeftToSayWhetherItsHoldWasInTime() {
+    void aDeviceIsLeftToSayWhetherItsHoldWasInTime() {
         boot(Nameplate.SPEAKS_PROTOCOL_4);
         campus.gateway("a").asleep.add("a/lamp");
         send(BOTH, 12_000);

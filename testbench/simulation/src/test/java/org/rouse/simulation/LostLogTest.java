@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.record.DeviceLine;
 import org.rouse.scenario.Fault.Action;
@@ -118,18 +116,6 @@ class LostLogTest {
         assertThat(shop.lines(DeviceLine.Event.PUBLISH).map(reading -> reading.device() + reading.id()))
                 .hasSizeGreaterThan(2)
                 .doesNotHaveDuplicates();
-    }
-
-    @Test
-    @KnownBug(name = "uplink-nonces-can-repeat", failsWith = "the ids of readings")
-    void aNewClusterWhoseGatewaysAndDevicesAreAllBlankRepeatsNoIncarnation(@TempDir Path another) throws IOException {
-        List<String> ids = new ArrayList<>();
-        for (Workshop shop : List.of(new Workshop(folder), new Workshop(another))) {
-            shop.sample("b1/co2", "ppm", 500);
-            shop.lines(DeviceLine.Event.PUBLISH).forEach(reading -> ids.add(reading.device() + reading.id()));
-        }
-
-        assertThat(ids).as("the ids of readings").doesNotHaveDuplicates();
     }
 
     private static boolean commits(Workshop shop, String lines) {

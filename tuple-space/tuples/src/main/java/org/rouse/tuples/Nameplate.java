@@ -25,10 +25,7 @@ public record Nameplate(int points, int settings, BigInteger order) {
     /** From this revision on, firmware applies the value in a commit even if its prepare had another. */
     public static final int TAKES_NEWER_VALUES = 1;
 
-    /** Firmware of this revision speaks version 3 of the radio protocol. */
-    public static final int SPEAKS_PROTOCOL_3 = 2;
-
-    /** From this revision on, firmware speaks version 4, and so can count a hold from its stage's start. */
+    /** From this revision on, firmware speaks version 4 of the radio protocol, the oldest that is served. */
     public static final int SPEAKS_PROTOCOL_4 = 3;
 
     /** From this revision on, a snapshot can tell firmware that under a minute is left of a long hold. */
@@ -36,6 +33,9 @@ public record Nameplate(int points, int settings, BigInteger order) {
 
     /** From this revision on, a snapshot can give firmware its events that never expire. */
     public static final int TAKES_LASTING_EVENTS = 5;
+
+    /** From this revision on, firmware speaks version 5. */
+    public static final int SPEAKS_PROTOCOL_5 = 6;
 
     /** The most points of a radio device. Wired equipment with more has them sorted by name, so that its {@code order} stays small. */
     public static final int BOARD_POINTS = 32;

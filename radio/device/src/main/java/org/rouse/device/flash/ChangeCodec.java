@@ -52,6 +52,7 @@ final class ChangeCodec {
     private static final int INSTALLED = 34;
     private static final int REVALUED = 40;
     private static final int BEGAN = 41;
+    private static final int MARKED = 42;
 
     private static final List<Kind> KINDS = List.of(
             Kind.READING,
@@ -118,6 +119,8 @@ final class ChangeCodec {
             OpCodec.write(out.u8(HOLDING).signed(hold.id()), List.of(hold.op()));
         } else if (change instanceof Change.Reserved reserved) {
             out.u8(RESERVED).varint(reserved.count());
+        } else if (change instanceof Change.Marked marked) {
+            out.u8(MARKED).fixed(marked.mark(), Integer.BYTES);
         } else if (change instanceof Change.Grouped grouped) {
             out.u8(GROUPED)
                     .varint(grouped.epoch())
@@ -178,6 +181,7 @@ final class ChangeCodec {
             case HOLDING ->
                 new Change.Holding(in.signed(), (Op.Hold) OpCodec.read(in).get(0));
             case RESERVED -> new Change.Reserved(in.number());
+            case MARKED -> new Change.Marked((int) in.fixed(Integer.BYTES));
             case GROUPED -> new Change.Grouped(in.natural(), in.number(), readGroups(in));
             case TUNED -> {
                 in.fixed(Integer.BYTES);

@@ -110,6 +110,7 @@ public final class RadioLink {
         if (memory.isBlank()) {
             joiner = new Joiner(board, transmitter, link);
         } else {
+            link.setMark(memory.link().mark());
             link.goOnFrom(memory.link().groups().epoch());
             board.setWakeGroups(memory.link().groups().groups());
             newestBeforeBoot = memory.backlog().newest();
@@ -411,6 +412,8 @@ public final class RadioLink {
         journal.write(new Change.Joined(welcome.device(), welcome.incarnation(), welcome.floor(), welcome.tuples()));
         // A log that has lost its end may give an incarnation twice, so each begins its count at a random place.
         journal.write(new Change.Reserved(welcome.nonce() & (DeviceLink.MAX_COUNT >>> 1)));
+        journal.write(new Change.Marked(link.markOf(welcome.nonce())));
+        link.setMark(memory.link().mark());
         setGroups(welcome.groups(), frame);
         joiner = null;
         numbers = new ShortNumbers.Receiver();
@@ -426,6 +429,7 @@ public final class RadioLink {
     private void forget() {
         sampler.abandonBacklog();
         journal.write(Change.Joined.BLANK);
+        link.setMark(memory.link().mark());
         board.setWakeGroups(List.of());
         outbox.reset();
         repeatedAcks.reset();

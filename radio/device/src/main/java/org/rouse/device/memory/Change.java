@@ -77,6 +77,9 @@ public sealed interface Change {
     /** Frame counts below this may have been used. */
     record Reserved(long count) implements OfLink {}
 
+    /** The mark of this life's frames. A device that joined with firmware of protocol 4 has none until it joins again. */
+    record Marked(int mark) implements OfLink {}
+
     /** The wake groups, and the frame that gave them. */
     record Grouped(int epoch, long counter, List<Integer> groups) implements OfLink {}
 

@@ -1,14 +1,20 @@
 package org.rouse.device.memory;
 
 import java.util.List;
+import org.rouse.wire.Life;
 
 /** What the radio link keeps across a power cut. */
 public final class LinkMemory {
     private long reservedCount;
+    private int mark = Life.UNMARKED;
     private Change.Grouped groups = new Change.Grouped(0, 0, List.of());
 
     public long reservedCount() {
         return reservedCount;
+    }
+
+    public int mark() {
+        return mark;
     }
 
     public Change.Grouped groups() {
@@ -18,6 +24,8 @@ public final class LinkMemory {
     void apply(Change.OfLink change) {
         if (change instanceof Change.Reserved reserved) {
             reservedCount = reserved.count();
+        } else if (change instanceof Change.Marked marked) {
+            mark = marked.mark();
         } else if (change instanceof Change.Grouped grouped) {
             groups = grouped;
         }
@@ -26,9 +34,10 @@ public final class LinkMemory {
     /** A new incarnation begins. */
     void joined() {
         reservedCount = 0;
+        mark = Life.UNMARKED;
     }
 
     List<Change> checkpoint() {
-        return List.of(new Change.Reserved(reservedCount), groups);
+        return List.of(new Change.Reserved(reservedCount), new Change.Marked(mark), groups);
     }
 }

@@ -100,11 +100,19 @@ public final class Air {
             peer.spoken.sent();
         }
         hand(
-                link.seal(epoch, frame.packer, frame::hardwareIdAt),
+                link.seal(
+                        epoch,
+                        frame.packer,
+                        address -> frame.peerAt(address).hardwareId(),
+                        address -> markFor(frame.peerAt(address))),
                 hardwareIds,
                 frame.hops(),
                 TRIES_FOR_THE_CHANNEL,
                 sent);
+    }
+
+    private int markFor(Peer peer) {
+        return peer.mark.next(link, peer.hardwareId(), peer.retryBackoff().isSilent());
     }
 
     private void hand(Frame frame, List<Long> hardwareIds, int hops, int tries, Sent sent) {

@@ -248,7 +248,8 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         } else if (peer.isServed() && !ration.allows(peer)) {
             peer.path().passedOver();
         } else if (peer.isServed()) {
-            link.open(frame, peer.guess(loop.nowUs())).ifPresent(received -> take(peer, received, hops));
+            link.open(frame, peer.guess(loop.nowUs()), peer.mark.life())
+                    .ifPresent(received -> take(peer, received, hops));
             tellWhatIsLearnt(peer);
         }
     }
@@ -275,12 +276,14 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         endJam(nowUs);
         int incarnation = received.incarnation();
         peer.spoken.heard = link.versionOf(peer.hardwareId());
+        peer.mark.heard(received.mark());
         peer.path().heard(hops, received.count());
         peer.staleIncarnation = incarnation < peer.incarnation ? incarnation : 0;
         passItsEpoch(peer, received.items());
         if (incarnation == 0) {
             policy.heard(peer, received.items());
-            peer.joining.asked(peer, (Uplink.Join) received.items().get(0), nowUs, random, joinTurns);
+            peer.joining.asked(
+                    peer, (Uplink.Join) received.items().get(0), received.version(), nowUs, random, joinTurns);
         } else if (incarnation < peer.incarnation) {
             peer.replyRejoin();
         } else if (incarnation > peer.incarnation) {

@@ -6,6 +6,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Downlink;
+import org.rouse.wire.GatewayLink;
 import org.rouse.wire.Uplink;
 
 /**
@@ -29,7 +30,7 @@ final class JoinHandshake {
     private long turnUs;
     private long passedOnUs;
 
-    void asked(Peer peer, Uplink.Join join, long nowUs, RandomGenerator random, JoinTurns turns) {
+    void asked(Peer peer, Uplink.Join join, int version, long nowUs, RandomGenerator random, JoinTurns turns) {
         if (challenge == null || challenge.nonce() != join.nonce() || nowUs - challengedUs > TOKEN_LASTS_US) {
             challenge = new Downlink.Challenge(peer.address(), join.nonce(), random.nextInt() | 1);
             challengedUs = nowUs;
@@ -45,7 +46,8 @@ final class JoinHandshake {
         if (welcome != null && welcome.nonce() == join.nonce()) {
             peer.reply(welcome);
         } else {
-            GatewayItem.Builder item = peer.item().setJoin(join.nonce());
+            GatewayItem.Builder item =
+                    peer.item().setJoin(join.nonce()).setMarked(version > GatewayLink.PREVIOUS_VERSION);
             Value nameplate = join.nameplate();
             peer.tell(nameplate == null ? item : item.setNameplate(Protos.data(nameplate)));
             passedOnUs = Math.min(passedOnUs, nowUs);

@@ -71,7 +71,7 @@ public final class OutgoingFrame {
     }
 
     public boolean addOutcome(Peer peer, Part part, Downlink.Ack ack) {
-        Start start = peer.hasCurrentFirmware() ? part.start : null;
+        Start start = part.start;
         return add(peer, part.outcome(ack, start == null ? null : peer.ageOf(start, nowUs)));
     }
 
@@ -106,7 +106,7 @@ public final class OutgoingFrame {
                 return false;
             }
         }
-        return peer.hasCurrentFirmware() && part.mayGoBare() && (!logged || part.isOfferOf(peer.samples.logged()));
+        return part.mayGoBare() && (!logged || part.isOfferOf(peer.samples.logged()));
     }
 
     private boolean admits(Peer peer) {
@@ -116,10 +116,10 @@ public final class OutgoingFrame {
         return canReach(peer);
     }
 
-    long hardwareIdAt(int address) {
+    Peer peerAt(int address) {
         for (Peer peer : peers) {
             if (peer.address() == address) {
-                return peer.hardwareId();
+                return peer;
             }
         }
         throw new IllegalArgumentException("the frame is for no device at " + address);

@@ -13,7 +13,6 @@ import org.rouse.messages.proto.Start;
 import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Fragments;
-import org.rouse.wire.GatewayLink;
 import org.rouse.wire.OfferClock;
 import org.rouse.wire.ShortNumbers;
 import org.rouse.wire.ShortUplink;
@@ -84,6 +83,7 @@ public final class Peer {
 
     final StampOrigin stamps = new StampOrigin();
     final SpokenVersion spoken = new SpokenVersion();
+    final SpokenMark mark = new SpokenMark();
     final OfferWaste offerWaste = new OfferWaste();
 
     boolean owesGroups;
@@ -334,10 +334,6 @@ public final class Peer {
                 retryBackoff.unpace();
             }
         }
-    }
-
-    public boolean hasCurrentFirmware() {
-        return radioVersion() == GatewayLink.VERSION;
     }
 
     int radioVersion() {

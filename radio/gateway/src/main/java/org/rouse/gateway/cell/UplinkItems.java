@@ -35,14 +35,14 @@ final class UplinkItems {
             } else if (item instanceof Uplink.Vote vote) {
                 vote(peer, vote, frame, nowUs);
             } else if (item instanceof Uplink.Applied applied) {
-                over(peer, applied.number(), frame);
+                over(peer, applied.number());
             } else if (item instanceof Uplink.Began began) {
                 applied(peer, began.number(), peer.item().setBegan(MessageTranslator.began(began)));
             } else if (item instanceof Uplink.Over over) {
                 peer.highestHeard = Math.max(peer.highestHeard, over.through());
                 peer.overThrough = Math.max(peer.overThrough, over.through());
                 for (Part part : peer.parts.below(over.through() + 1)) {
-                    over(peer, part.number(), frame);
+                    over(peer, part.number());
                 }
             } else if (item instanceof Uplink.Pong pong && !frame.overtaken()) {
                 // Its times count from when it was sent, so a late one would put the windows in the wrong place.
@@ -54,7 +54,7 @@ final class UplinkItems {
                 peer.tell(peer.item().setSpending(MessageTranslator.spending(spending)));
             }
         }
-        if (!peer.hearsCalls() && frame.version() == GatewayLink.VERSION) {
+        if (!peer.hearsCalls()) {
             noteAcks(peer, frame.items());
         }
         // One without a receiver is reachable only once it is attentive, so it has merely been heard.
@@ -167,10 +167,10 @@ final class UplinkItems {
         peer.tell(peer.item().setVote(passed));
     }
 
-    /** Firmware that is told a stage's age says when the part began, and nothing less acknowledges it. */
-    private static void over(Peer peer, long number, GatewayLink.Received frame) {
+    /** A device that is told a stage's age says when the part began, and nothing less acknowledges it. */
+    private static void over(Peer peer, long number) {
         Part part = peer.parts.get(number);
-        if (part != null && (part.start == null || frame.version() != GatewayLink.VERSION)) {
+        if (part != null && part.start == null) {
             applied(peer, number, peer.item());
         }
     }
@@ -187,9 +187,7 @@ final class UplinkItems {
     }
 
     private static void pong(Peer peer, Uplink.Pong pong, long nowUs) {
-        // Older firmware answers a ping in copies that all have the times of the first.
-        boolean isPrompt = pong.attentiveMs() > 0 || peer.hasCurrentFirmware();
-        peer.learnWindows(nowUs, pong.windowInMs(), pong.attentiveMs(), isPrompt);
+        peer.learnWindows(nowUs, pong.windowInMs(), pong.attentiveMs(), true);
         if (!peer.hearsCalls() && pong.attentiveMs() > 0) {
             peer.probedUntilUs = Long.MIN_VALUE;
             peer.tell(peer.item().setReachableMs(pong.attentiveMs()));

@@ -206,7 +206,7 @@ final class Briefer {
                 hops,
                 offers && !wastes && !inCrowd && !(chatty && !peer.has(PointSpec.Role.EVENT)),
                 offers && called && !isUnheard() && slowLogUs == 0,
-                (inCrowd || wide) ? peer.hasCurrentFirmware() : knobs.of(TuningParameter.REPEATS_AT_CALLS) > 0.5,
+                inCrowd || wide || knobs.of(TuningParameter.REPEATS_AT_CALLS) > 0.5,
                 offers && !chatty && slowLogUs == 0
                         ? Math.min(reserved ? 2 : Brief.MOST_COPIES, copies(knobs, TuningParameter.REPORT_MISS))
                         : 1,

@@ -154,8 +154,7 @@ final class Contact {
 
     /** One that hears calls goes on listening, since the gateway takes it to be within reach whenever it is not asleep. */
     boolean mayNap(long nowUs) {
-        return peer.hasCurrentFirmware()
-                && !peer.hearsCalls()
+        return !peer.hearsCalls()
                 && !peer.hasUnloggedSamples()
                 && !answerRequester.wantsVote()
                 && listensFromUs <= nowUs

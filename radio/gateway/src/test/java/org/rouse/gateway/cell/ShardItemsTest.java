@@ -54,7 +54,7 @@ class ShardItemsTest {
         enrol(1, 0);
         UplinkItems.take(
                 peer,
-                new GatewayLink.Received(1, GatewayLink.VERSION, 1, 1, List.of(new Uplink.Over(1)), false, false),
+                new GatewayLink.Received(1, GatewayLink.VERSION, 1, 0, 1, List.of(new Uplink.Over(1)), false, false),
                 100_000,
                 0);
         enrol(1, 500_000);

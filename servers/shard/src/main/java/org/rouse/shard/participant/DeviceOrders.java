@@ -141,7 +141,10 @@ final class DeviceOrders {
     /** No part can commit until the device has accepted this, so every repeat of it has the same tuples. */
     void welcome(DeviceSpec device) {
         DeviceState state = context.state().device(device.getName());
-        Welcome.Builder welcome = Welcome.newBuilder().setNonce(state.nonce()).setIncarnation(state.incarnation());
+        Welcome.Builder welcome = Welcome.newBuilder()
+                .setNonce(state.nonce())
+                .setMarked(state.isMarked())
+                .setIncarnation(state.incarnation());
         if (state.fits()) {
             addSnapshot(device, state, welcome);
         }

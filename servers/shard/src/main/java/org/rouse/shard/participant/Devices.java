@@ -49,7 +49,6 @@ public final class Devices implements Cells.Listener {
     static final int MOST_EARLY_SAMPLES = 256;
     private static final int JOINS_AT_ONCE = 8;
     private static final long DRIFT_ONE_IN = 5_000;
-    private static final long HOLDS_LOOK_EVERY_US = 200_000;
 
     private final LeaderContext context;
     private final BagClaims claims;
@@ -68,8 +67,6 @@ public final class Devices implements Cells.Listener {
     private final Map<String, TokenBucket> joins = new HashMap<>();
     private final SampleFilter filter = new SampleFilter();
     private final EventExpiry expiry;
-
-    private long nextHoldsLookUs;
 
     Devices(
             LeaderContext context,
@@ -155,6 +152,8 @@ public final class Devices implements Cells.Listener {
                                 ? ActuatorHolds.leftOfBriefMs(state.holds(), context.steadyUs())
                                 : Map.of())
                 .setOverridden(WiredSpecs.isWired(device) && state.condition() == Fitness.OVERRIDE && !state.mustJoin())
+                .setNonce(state.nonce())
+                .setMarked(state.isMarked())
                 .setRadioVersion(ConfigurationCheck.radioVersion(context.state(), device))
                 .build();
     }
@@ -185,7 +184,7 @@ public final class Devices implements Cells.Listener {
         reach.heard(device);
         nameplateLog.heard(device, state, item);
         if (item.hasJoin()) {
-            join(device, state, item.getJoin());
+            join(device, state, item.getJoin(), item.getMarked());
         } else if (item.hasReachableMs()) {
             reach.reachable(device, item.getReachableMs(), item.getPresumed());
         } else if (item.getIncarnation() > state.incarnation()) {
@@ -227,31 +226,7 @@ public final class Devices implements Cells.Listener {
     public void tick() {
         context.ticker().briskIf(expiry.isTiming() || !context.state().pending().isEmpty());
         expiry.tick();
-        dropEndedHolds();
         backlogs.tick();
-    }
-
-    /** Firmware of protocol 3 would begin a hold however late it heard, so it is told to unlock once the holds are over. */
-    private void dropEndedHolds() {
-        if (context.steadyUs() < nextHoldsLookUs || context.isPaused()) {
-            return;
-        }
-        nextHoldsLookUs = context.steadyUs() + HOLDS_LOOK_EVERY_US;
-        for (String name :
-                context.state().pending().values().stream().flatMap(Set::stream).toList()) {
-            DeviceSpec device = context.plan().devices().get(name);
-            Map.Entry<Long, PendingPart> first =
-                    context.state().device(name).pending().firstEntry();
-            if (device != null
-                    && first != null
-                    && timedParts.isOverUnheard(device, first.getValue().getTimed())) {
-                drop(
-                        name,
-                        first.getValue(),
-                        "its holds were over before it was acknowledged. Its firmware counts a hold from when it hears, so one may have begun late");
-                orders.release(device, first.getKey());
-            }
-        }
     }
 
     /** A transaction on these bags waits for its turn in a cell, and will then want the votes that they have offered. */
@@ -260,7 +235,7 @@ public final class Devices implements Cells.Listener {
     }
 
     /** A prepared part may yet commit, and the snapshot has to include it, so the device waits for that and asks again. One with other points than the site's is given an empty snapshot, so that it stops asking, unless that would settle a part. */
-    private void join(DeviceSpec device, DeviceState state, long nonce) {
+    private void join(DeviceSpec device, DeviceState state, long nonce, boolean isMarked) {
         if (state.incarnation() == 0 || state.mustJoin() || state.nonce() != nonce) {
             boolean waits = joinOrder.waits(device.getName());
             if (waits) {
@@ -287,7 +262,8 @@ public final class Devices implements Cells.Listener {
                     .record(Fact.newBuilder()
                             .setJoined(Joined.newBuilder()
                                     .setDevice(device.getName())
-                                    .setNonce(nonce)));
+                                    .setNonce(nonce)
+                                    .setMarked(isMarked && context.clusterVersion() >= 6)));
             context.wakeups().signal(device.getName());
         }
         orders.welcome(device);

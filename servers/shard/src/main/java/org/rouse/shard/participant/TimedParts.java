@@ -21,10 +21,8 @@ import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.TimedPart;
 import org.rouse.shard.proto.Timing;
 import org.rouse.shard.state.ActuatorHolds;
-import org.rouse.shard.state.ConfigurationCheck;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.tuples.HoldTerms;
-import org.rouse.wire.GatewayLink;
 
 /**
  * Judges whether the parts of a timed stage stood together, from when each was carried out.
@@ -77,14 +75,6 @@ public final class TimedParts {
         return part.getTiming().getCrossedOutage() && began.getInexact()
                 ? "the coordinators were without power, so a timed hold of it counted as over, and moved nothing"
                 : "a timed hold of it was over before its output had taken it";
-    }
-
-    /** Whether the part has nothing left to do, and its firmware would carry it out all the same. */
-    boolean isOverUnheard(DeviceSpec device, TimedPart part) {
-        return part.getOnlyHolds()
-                && context.steadyUs() >= start(part).getAtUs() + part.getLongestMs() * 1000
-                && !WiredSpecs.isWired(device)
-                && ConfigurationCheck.radioVersion(context.state(), device) != GatewayLink.VERSION;
     }
 
     /** Judges a timed part's acknowledgement. It must come before the log has that, and in the same entry. */

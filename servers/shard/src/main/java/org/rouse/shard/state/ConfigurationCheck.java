@@ -55,10 +55,10 @@ public final class ConfigurationCheck {
 
     /** The version of the radio protocol that the device's firmware speaks, or zero if it has not said or is not served. */
     public static int radioVersion(ShardState state, DeviceSpec spec) {
-        if (!hasRevision(state, spec, Nameplate.SPEAKS_PROTOCOL_3)) {
+        if (!hasRevision(state, spec, Nameplate.SPEAKS_PROTOCOL_4)) {
             return 0;
         }
-        return hasRevision(state, spec, Nameplate.SPEAKS_PROTOCOL_4)
+        return hasRevision(state, spec, Nameplate.SPEAKS_PROTOCOL_5)
                 ? GatewayLink.VERSION
                 : GatewayLink.PREVIOUS_VERSION;
     }

@@ -55,6 +55,7 @@ final class DeviceFacts {
         device.mayDiffer = false;
         state.heard.forget(name);
         device.nonce = joined.getNonce();
+        device.marked = joined.getMarked();
         device.leftStanding = device.fits() ? List.of() : device.leftStanding;
         device.loggedSample = 0;
         device.condition = Sample.Kind.FIT;

@@ -28,6 +28,7 @@ import org.rouse.tuples.Tuple;
 public final class DeviceState {
     int incarnation;
     long nonce;
+    boolean marked;
     boolean mustJoin;
     boolean joinedBlind;
     boolean restored;
@@ -100,6 +101,7 @@ public final class DeviceState {
     DeviceState(DeviceState other) {
         incarnation = other.incarnation;
         nonce = other.nonce;
+        marked = other.marked;
         mustJoin = other.mustJoin;
         joinedBlind = other.joinedBlind;
         restored = other.restored;
@@ -135,6 +137,7 @@ public final class DeviceState {
     DeviceState(DeviceImage image) {
         incarnation = image.getIncarnation();
         nonce = image.getNonce();
+        marked = image.getMarked();
         mustJoin = image.getMustJoin();
         joinedBlind = image.getJoinedBlind();
         restored = image.getRestored();
@@ -175,6 +178,7 @@ public final class DeviceState {
                 .setName(name)
                 .setIncarnation(incarnation)
                 .setNonce(nonce)
+                .setMarked(marked)
                 .setMustJoin(mustJoin)
                 .setJoinedBlind(joinedBlind)
                 .setRestored(restored)
@@ -262,6 +266,11 @@ public final class DeviceState {
             }
         }
         return nextNumber;
+    }
+
+    /** Whether this incarnation was given at a join whose nonce marks the device's frames. One that a fence has raised was not. */
+    public boolean isMarked() {
+        return marked && !mustJoin;
     }
 
     public long nonce() {

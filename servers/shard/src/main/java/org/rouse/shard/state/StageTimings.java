@@ -163,11 +163,6 @@ public final class StageTimings {
         List<Op> holds = writes.stream().filter(StageTimings::isTimed).toList();
         LongSummaryStatistics lengths = holds.stream().mapToLong(Op::getLastsMs).summaryStatistics();
         Set<List<?>> held = outputs(holds);
-        DeviceState device = state.device(writes.get(0).getBag());
-        long startUs = timing.getStartSteadyUs();
-        boolean renews = device.holds().stream()
-                .filter(earlier -> device.keeps(earlier, startUs))
-                .anyMatch(earlier -> holds.stream().anyMatch(hold -> Ops.replaces(hold, earlier.getOp())));
         return TimedPart.newBuilder()
                 .setTiming(timing)
                 .setShortestMs(holds.isEmpty() ? 0 : lengths.getMin())
@@ -179,7 +174,6 @@ public final class StageTimings {
                                                 op.getBag(),
                                                 Protos.tuple(op.getEntry().getTuple()))
                                         == PointSpec.Role.ACTUATOR))
-                .setOnlyHolds(timing.getShared() && holds.size() == writes.size() && !renews)
                 .build();
     }
 

@@ -1,0 +1,45 @@
+package org.rouse.gateway.cell;
+
+import org.jspecify.annotations.Nullable;
+import org.rouse.wire.GatewayLink;
+import org.rouse.wire.Life;
+
+/**
+ * Chooses the mark with which one device is spoken to: that of its last frame, or else of its logged {@link Life}. A wrong choice loses the
+ * frame. A device that is blank, or in another life, takes an unmarked frame as a call to speak, so a silent one is sent some.
+ */
+final class SpokenMark {
+    private static final int GOLDEN_RATIO = 0x9E3779B9;
+
+    private Life life = Life.UNKNOWN;
+    private @Nullable Integer heard;
+    private int frames;
+
+    Life life() {
+        return life;
+    }
+
+    /** By a roster. The device may have joined through another gateway since it was last heard. */
+    void enrolled(Life logged) {
+        heard = logged.nonce() == life.nonce() ? heard : null;
+        life = logged;
+    }
+
+    /** The welcome itself goes unmarked, as the join came. */
+    void welcomed(Life logged) {
+        life = logged;
+        heard = Life.UNMARKED;
+    }
+
+    void heard(int mark) {
+        heard = mark;
+    }
+
+    int next(GatewayLink link, long hardwareId, boolean isSilent) {
+        // A quarter of the turns, with no period that could fall in step with a device's windows.
+        if (isSilent && (++frames * GOLDEN_RATIO) >>> (Integer.SIZE - 2) == 0) {
+            return Life.UNMARKED;
+        }
+        return heard != null ? heard : life.isMarked() ? link.markOf(hardwareId, life) : Life.UNMARKED;
+    }
+}
