@@ -10,6 +10,11 @@
 
 **Tests.** `HeldTogetherTest`, `SharedStartTest`, `TimedPartsTest`, `SeededStartsTest`, and the check `held-together` in every seeded run.
 
-## Still open
+## A power cut parts them
 
-A valve that loses power for a second closes at its boot, and its pump runs on for 7 s. `HeldTogetherTest` has the expected failure.
+A valve that loses power for a second closes at its boot, and its pump runs on for 7 s. The pump hears the same in that run as in one where the valve is only jammed and stays open, so no protocol can stop it in one and not the other.
+
+0.5.0 withdraws the promise. Timed holds on several devices in one stage are refused, for rules and clients alike, unless they say `may end apart`. The message gives the safe form: put the valve, and time only the pump. A stored site keeps such a rule, with a warning, and `apart` still tells of a cut.
+Clients are asked for the words only from cluster version 6, since a leader of 0.4.1 cannot read them.
+
+`HeldTogetherTest` had an expected failure that the pump stops with the valve. It now demands the refusal, the alarm where the words are given, and that the safe form never runs the pump against a closed valve.

@@ -186,7 +186,7 @@ class UpgradeTest(ClusterCase):
     def test_firmware_of_the_last_release_is_served_and_its_flash_opens_on_the_new(self):
         def hold_both(level):
             lines = "; ".join(f'hold {lamp} ("level", {level}) for 10m' for lamp in ("b1/lamp", "b2/lamp"))
-            return self.rouse("txn", "--wait", lines)["parts"]
+            return self.rouse("txn", "--wait", "may end apart", lines)["parts"]
 
         def versions():
             return {version for building in self.rouse("status")["buildings"] for version in building["radio_versions"]}

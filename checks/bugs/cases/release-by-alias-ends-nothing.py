@@ -10,6 +10,7 @@ FILES = site({f"b1/ward/{name}": FAN for name in ["glob-1", "glob-2", "far", "la
              | {"b1/lab/smoke": ("b1/gw", ["level,sensor,number,,,9"])}, """
 bag office/log
 rule smoke for room in b1/la*
+  may end apart
 when
   rd {room}/smoke ("level", > 1)
 do

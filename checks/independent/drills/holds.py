@@ -194,7 +194,7 @@ def _play_stage(desk, lasts_s, is_pump_timed, pump_off_s):
     """Puts on record when each output was seen to take its command and to leave it, and what people were told."""
     position, annex = desk.record.stamp(), desk.annex
     timed = f" for {lasts_s}s"
-    lines = _hold(VALVE, position, timed), _hold(PUMP, position, timed) if is_pump_timed else _put(PUMP, position)
+    lines = "may end apart", _hold(VALVE, position, timed), _hold(PUMP, position, timed) if is_pump_timed else _put(PUMP, position)
     counted_before = _late_alarms(desk)
     moves, is_over = {device: {"timed": device == VALVE or is_pump_timed, "on": None, "off": None} for device in (VALVE, PUMP)}, False
 

@@ -20,7 +20,7 @@ class LeaderFromSnapshotTest {
 
     private void assertNothingIsDroppedAfter(Runnable election) {
         campus.gateway("a").asleep.add("a/fan");
-        campus.submit("hold a/fan (\"v\", 1) for 40s; hold a/lamp (\"v\", 1) for 40s");
+        campus.submit("may end apart; hold a/fan (\"v\", 1) for 40s; hold a/lamp (\"v\", 1) for 40s");
         campus.pass(100);
         assertThat(campus.gateway("a").told).contains("commit a/fan");
 

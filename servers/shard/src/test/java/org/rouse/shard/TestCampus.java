@@ -185,8 +185,9 @@ final class TestCampus implements ShardHost {
     }
 
     List<ShardReply> submit(String key, String lines, Urgency urgency) {
-        String building =
-                lines.replaceFirst("^(resets [^;]*; )+", "").split(" ", -1)[1].substring(0, 1);
+        String building = lines.replaceFirst("^(resets [^;]*; |may end apart; )+", "")
+                .split(" ", -1)[1]
+                .substring(0, 1);
         return ask(
                 building,
                 ShardRequest.newBuilder()

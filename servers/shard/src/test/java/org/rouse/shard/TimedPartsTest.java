@@ -120,7 +120,7 @@ class TimedPartsTest {
     }
 
     private void send(String lines, long passMs) {
-        campus.submit("k", lines, Urgency.NORMAL);
+        campus.submit("k", "may end apart; " + lines, Urgency.NORMAL);
         campus.pass(passMs);
     }
 

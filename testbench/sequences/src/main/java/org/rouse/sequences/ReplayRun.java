@@ -247,7 +247,7 @@ public final class ReplayRun {
         // The command did commit, so it had named the latches of its time. They have other ids here.
         Submit.Builder submit = Submit.newBuilder()
                 .setKey("command-" + ++commands)
-                .setLines(bench.resetting(RuleText.print(lines)))
+                .setLines(bench.resetting("may end apart\n" + RuleText.print(lines)))
                 .setUrgency(Protos.urgency(command.priority))
                 .setDeadlineMs((int) Limits.DEFAULT_DEADLINE.toMillis());
         bench.building(home)

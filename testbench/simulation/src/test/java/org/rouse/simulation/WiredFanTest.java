@@ -129,7 +129,7 @@ class WiredFanTest {
     void aWiredFanThatHearsLateNeverRunsOnBehindTheDamperThatIsHeldWithIt(int lateS) {
         site.campus.fault(Target.DEVICE, "b1/damper", Action.JAM, true);
         CompletableFuture<ShardReply> answer =
-                send("hold b1/damper (\"position\", 100) for 15s; hold b1/fan (\"speed\", 80) for 15s");
+                send("may end apart; hold b1/damper (\"position\", 100) for 15s; hold b1/fan (\"speed\", 80) for 15s");
         site.clock.advance(400_000);
         drive.answers = false;
         site.campus.fault(Target.DEVICE, "b1/damper", Action.JAM, false);

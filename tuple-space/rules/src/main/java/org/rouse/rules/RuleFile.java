@@ -44,6 +44,7 @@ public record RuleFile(
      * @param letInputs the variables that its actions use only through a {@code let}
      * @param alarmNumbers what its {@code alarm} lines call {@code measured} or {@code named}
      * @param withoutVotes whether it says that it may change other bags together with an actuator that cannot vote
+     * @param mayEndApart whether it accepts {@link PairedHolds}
      */
     public record RuleTemplate(
             int line,
@@ -56,7 +57,8 @@ public record RuleFile(
             boolean needsVersion4,
             Set<String> letInputs,
             AlarmNumbers.Declared alarmNumbers,
-            boolean withoutVotes) {}
+            boolean withoutVotes,
+            boolean mayEndApart) {}
 
     /** A {@code never}, with placeholders and globs in its names. */
     public record InterlockTemplate(

@@ -49,7 +49,7 @@ final class LeftStanding {
                         line,
                         "standing",
                         () -> rule.name() + " leaves " + output + " standing after its hold on " + held.get(0)
-                                + " has ended; if they must end together, hold both for that time"));
+                                + " has ended; if it must not, hold it for that time too, and write 'may end apart'"));
     }
 
     private static boolean isTimed(Line.Put put) {

@@ -144,7 +144,8 @@ final class TemplateTurn {
                 template.needsVersion4(),
                 template.letInputs(),
                 template.alarmNumbers(),
-                template.withoutVotes());
+                template.withoutVotes(),
+                template.mayEndApart());
     }
 
     Where where(Where where, int number) {

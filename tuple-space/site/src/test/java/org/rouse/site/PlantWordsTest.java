@@ -15,7 +15,7 @@ class PlantWordsTest {
 
     @Test
     void holdsAndStagesExpandToTextThatReadsBackTheSame() {
-        Rule rule = load(WHEN
+        Rule rule = load(WHEN.replace("when;", "may end apart;when;")
                         + "do;hold b1/fan-* (\"speed\", ?id + 1) for 90000ms;then release b1/fan-1 (\"speed\");end")
                 .rules()
                 .get(0);

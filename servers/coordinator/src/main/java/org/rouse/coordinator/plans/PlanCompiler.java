@@ -31,6 +31,7 @@ import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.messages.proto.Unit;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.PairedHolds;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
@@ -280,6 +281,9 @@ public final class PlanCompiler {
             }
             if (TiedLines.readsUnderHolds(rule.lines())) {
                 plan(home).setReadsUnderHolds(true);
+            }
+            if (PairedHolds.objection(rule) != null) {
+                plan(home).setMayEndApart(true);
             }
             if (rule.acrossSites()) {
                 plan(home).setHasAcrossSites(true);

@@ -10,6 +10,7 @@ import org.rouse.rules.Priority;
 import org.rouse.scenario.Request;
 import org.rouse.scenario.Stimulus;
 import org.rouse.scenario.generation.Dice;
+import org.rouse.simulation.ApartOption;
 import org.rouse.tuples.Value;
 
 /** Draws what the sensors show and what people ask for. Some things come within milliseconds of each other, and some after a lull. */
@@ -105,6 +106,11 @@ final class PlantTraffic {
     private void ask(int atMs, Priority priority, String text) {
         Duration deadline = Duration.ofSeconds(dice.pick(List.of(5, 5, 25)));
         requests.add(new Request(
-                atMs * 1000L, "k" + requests.size(), deadline, priority, text.replace('\'', '"'), "a trial"));
+                atMs * 1000L,
+                "k" + requests.size(),
+                deadline,
+                priority,
+                ApartOption.before(text.replace('\'', '"')),
+                "a trial"));
     }
 }

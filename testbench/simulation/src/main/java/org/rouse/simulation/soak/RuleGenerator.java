@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.rouse.scenario.generation.Dice;
+import org.rouse.simulation.ApartOption;
 import org.rouse.simulation.soak.RandomSite.Spot;
 import org.rouse.site.SiteLoader;
 import org.rouse.site.SiteMistakes;
@@ -198,6 +199,6 @@ final class RuleGenerator {
     private void add(String priority, String heading, String when, String actions) {
         String deadline = dice.pick(List.of("2s", "5s", "5s", "5s", "12s"));
         rules.add("rule %s%d\n  priority %s\n  deadline %s\n%s\n%s\ndo\n%s\nend\n"
-                .formatted(prefix, rules.size(), priority, deadline, heading, when, actions));
+                .formatted(prefix, rules.size(), priority, deadline, ApartOption.of(actions) + heading, when, actions));
     }
 }

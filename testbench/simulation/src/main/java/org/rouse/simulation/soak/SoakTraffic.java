@@ -10,6 +10,7 @@ import org.rouse.rules.Priority;
 import org.rouse.scenario.Request;
 import org.rouse.scenario.Stimulus;
 import org.rouse.scenario.generation.Dice;
+import org.rouse.simulation.ApartOption;
 import org.rouse.simulation.soak.RandomSite.Spot;
 import org.rouse.site.Point.Role;
 import org.rouse.tuples.Value;
@@ -59,7 +60,7 @@ final class SoakTraffic {
                 dice.pick(LineGenerator.ACTIONS).accept(draft);
             }
             LineGenerator.perhapsStages(draft);
-            String lines = draft.take();
+            String lines = ApartOption.before(draft.take());
             int atMs = dice.between(0, spanMs);
             Duration deadline = Duration.ofMillis(dice.pick(List.of(100, 1000, 5000, 5000, 10_000)));
             Priority priority = dice.pick(priorities);

@@ -18,6 +18,7 @@ import org.rouse.messages.proto.TupleData;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.scenario.Stimulus;
 import org.rouse.scenario.generation.Dice;
+import org.rouse.simulation.ApartOption;
 import org.rouse.simulation.equipment.DrivePoint;
 import org.rouse.tuples.Value;
 
@@ -132,7 +133,7 @@ final class PlantClients {
             lines.add(line(PlantRoom.DAMPER, "position", Integer.toString(10 * dice.between(2, 9)), lasts));
         }
         send(
-                String.join("; ", lines),
+                ApartOption.before(String.join("; ", lines)),
                 dice.pick(List.of(Urgency.NORMAL, Urgency.NORMAL, Urgency.MANUAL, Urgency.SAFETY)));
     }
 

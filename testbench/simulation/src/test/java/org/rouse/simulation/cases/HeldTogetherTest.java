@@ -12,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordLine;
 import org.rouse.record.RunRecord;
@@ -238,17 +237,39 @@ class HeldTogetherTest {
     }
 
     @Test
-    @KnownBug(name = "timed-holds-never-stand-together", failsWith = "when the pump stops")
-    void aPumpStopsWithAValveThatLosesPowerForASecond() {
+    void aPumpOutlastsAValveThatLosesPowerForASecondOnlyWithAnAlarm() {
         Played played = stage(VALVE + timed("a/pump"))
                 .fault("at: 12s, do: kill, target: device a/valve, for: 1s")
                 .play(40);
 
         assertThat(played.moves("a/valve")).containsExactly(1L, 0L);
         assertThat(played.moves("a/pump")).containsExactly(1L, 0L);
-        assertThat(moveMs(played, "a/pump", 1))
-                .as("when the pump stops")
-                .isCloseTo(moveMs(played, "a/valve", 1), within(1_000L));
+        assertThat(alarms(played)).singleElement().asString().contains("a/valve", "lost power");
+    }
+
+    /** timed-holds-never-stand-together */
+    @ParameterizedTest
+    @CsvSource({"a/pump", "b/pump", "a/p*"})
+    void timedHoldsOnTwoDevicesAreRefusedUnlessTheyMayEndApart(String pump) {
+        Played played = new Stage(folder)
+                .actuators("a/valve", "a/pump", "b/pump")
+                .request(SENT_MS, "dose", 5_000, VALVE + timed(pump))
+                .play(20);
+
+        assertThat(played.moves("a/valve")).isEmpty();
+        assertThat(played.result("dose").reason()).isEqualTo("invalid");
+    }
+
+    @Test
+    void aPumpThatIsTimedAfterItsValveIsPutNeverRunsAgainstIt() {
+        Played played = new Stage(folder)
+                .actuators("a/valve", "a/pump")
+                .request(SENT_MS, "dose", 5_000, "put a/valve (\"v\", 1); then; " + timed("a/pump"))
+                .fault("at: 12s, do: kill, target: device a/valve, for: 1s")
+                .play(40);
+
+        assertThat(played.moves("a/valve")).containsOnly(1L);
+        assertThat(played.moves("a/pump")).containsExactly(1L, 0L);
     }
 
     private Played pumpOutlasts(String fault, int atMs, int holdS) {
@@ -311,6 +332,6 @@ class HeldTogetherTest {
     private Stage stage(String lines) {
         return new Stage(folder)
                 .actuators("a/valve", "a/pump", "a/lamp", "b/pump")
-                .request(SENT_MS, "dose", 5_000, lines);
+                .request(SENT_MS, "dose", 5_000, "may end apart; " + lines);
     }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.rouse.record.Attempt;
 import org.rouse.rules.Priority;
 import org.rouse.scenario.ScenarioFolder;
+import org.rouse.simulation.ApartOption;
 import org.rouse.simulation.SimulatedCampus;
 import org.rouse.site.SiteFiles;
 
@@ -58,7 +59,7 @@ class SeededInterlocksTest {
         for (int rule = 0; rule < 4; rule++) {
             String actions = actions(rule == 0 ? "safety" : "normal", "min(?x, 2)")
                     .replaceAll("release (\\S+) \\('v'\\) as \\S+;", "put $1 ('v', 0);");
-            stage.rules(lines("rule r%d; priority %s; when; rd %s ('v', ?x in %d..%d); do; %send"
+            stage.rules(lines("rule r%d; priority %s; may end apart; when; rd %s ('v', ?x in %d..%d); do; %send"
                     .formatted(
                             rule, rule == 0 ? "safety" : "normal", pick("a/s", "b/s"), rule + 1, rule + 2, actions)));
         }
@@ -70,7 +71,7 @@ class SeededInterlocksTest {
                         atMs,
                         "k" + atMs,
                         pick(Priority.SAFETY, Priority.MANUAL, Priority.NORMAL, Priority.NORMAL),
-                        lines(actions("client", "1")));
+                        lines(ApartOption.before(actions("client", "1"))));
             }
         }
         for (int faults = random.nextInt(7); faults > 0; faults--) {

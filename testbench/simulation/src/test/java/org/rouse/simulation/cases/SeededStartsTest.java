@@ -35,7 +35,7 @@ class SeededStartsTest {
                 .path(1 + random.nextInt(3), pick(random, List.of(0.0, 0.1, 0.2)))
                 .device("a/level", "sensor", "0")
                 .actuators(OUTPUTS.toArray(String[]::new))
-                .rules("rule dose; when; rd a/level (\"v\", 1); do; " + actions(random) + "end")
+                .rules("rule dose; may end apart; when; rd a/level (\"v\", 1); do; " + actions(random) + "end")
                 .sample(10_000, "a/level", 1, "");
         for (int faults = 1 + random.nextInt(2); faults > 0; faults--) {
             stage.fault("when: decided dose, after: 1s, do: " + fault(random) + ", for: "
