@@ -112,7 +112,7 @@ public final class Air {
     }
 
     private int markFor(Peer peer) {
-        return peer.mark.next(link, peer.hardwareId(), peer.retryBackoff().isSilent());
+        return peer.mark.next(link, peer.hardwareId(), peer.retryBackoff().isSilent(), peer.parts().length > 0);
     }
 
     private void hand(Frame frame, List<Long> hardwareIds, int hops, int tries, Sent sent) {

@@ -35,11 +35,12 @@ final class SpokenMark {
         heard = mark;
     }
 
-    int next(GatewayLink link, long hardwareId, boolean isSilent) {
+    /** @param isOwedParts such a frame is too dear to lose, unless the mark is in doubt */
+    int next(GatewayLink link, long hardwareId, boolean isSilent, boolean isOwedParts) {
+        int logged = life.isMarked() ? link.markOf(hardwareId, life) : Life.UNMARKED;
+        int likely = heard != null ? heard : logged;
+        boolean seeks = isSilent && (!isOwedParts || likely != logged);
         // A quarter of the turns, with no period that could fall in step with a device's windows.
-        if (isSilent && (++frames * GOLDEN_RATIO) >>> (Integer.SIZE - 2) == 0) {
-            return Life.UNMARKED;
-        }
-        return heard != null ? heard : life.isMarked() ? link.markOf(hardwareId, life) : Life.UNMARKED;
+        return seeks && (++frames * GOLDEN_RATIO) >>> (Integer.SIZE - 2) == 0 ? Life.UNMARKED : likely;
     }
 }
