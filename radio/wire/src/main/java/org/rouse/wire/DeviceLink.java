@@ -22,6 +22,7 @@ public final class DeviceLink {
     private final FrameCipher own;
     private final FrameCipher cell;
     private final UplinkCipher uplink;
+    private final RecentMarks recentMarks = new RecentMarks();
     private final Drops drops = new Drops();
 
     private int mark = Life.UNMARKED;
@@ -150,12 +151,14 @@ public final class DeviceLink {
     /** Its gateway does not know its mark, and will learn that from any answer. Pieces of a welcome are only spare copies. */
     private static List<Downlink> summons(List<Downlink> items, int address) {
         List<Downlink> own = items.stream()
-                .filter(item -> item.device() == address || item.device() == Downlink.EVERYONE)
+                .filter(item -> address == 0 || item.device() == address || item.device() == Downlink.EVERYONE)
                 .filter(item -> !(item instanceof Downlink.Welcome || item instanceof Downlink.Fragment))
                 .toList();
         List<Downlink> attend =
                 own.stream().filter(Downlink.Attend.class::isInstance).toList();
-        return attend.isEmpty() && !own.isEmpty() ? List.of(new Downlink.Ping(address)) : attend;
+        return attend.isEmpty() && !own.isEmpty()
+                ? List.of(new Downlink.Ping(address == 0 ? own.get(0).device() : address))
+                : attend;
     }
 
     private static List<Downlink> forEveryone(List<Downlink> items) {
@@ -228,6 +231,13 @@ public final class DeviceLink {
             int tag = own.tag(nonce, content.encoded().toArray());
             if (address == 0 ? content.tags().contains(tag) : content.hasTag(address, tag ^ mark)) {
                 return new Opened(content.items(), Proof.OF_THIS_LIFE);
+            }
+            if (address == 0 && version == Nonces.VERSION && recentMarks.isNew(frame)) {
+                for (int place = 0; place < named.size(); place++) {
+                    if (recentMarks.repeats(content.tags().get(place) ^ tag)) {
+                        return new Opened(List.of(new Downlink.Ping(named.get(place))), Proof.OF_THIS_DEVICE);
+                    }
+                }
             }
             if (address != 0 && content.hasTag(address, tag)) {
                 return new Opened(content.items(), Proof.OF_THIS_DEVICE);

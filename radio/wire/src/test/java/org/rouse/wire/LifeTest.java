@@ -79,6 +79,19 @@ class LifeTest {
                 .containsExactly(COMMIT);
     }
 
+    @Test
+    void aBlankDeviceNoticesFromTheSecondFrameThatItsOldLifeIsSought() {
+        DeviceLink blank = new DeviceLink(ID, SECRET.keysOf(ID));
+        Frame first = say(gateway, 1, gateway.markOf(ID, OLD));
+
+        assertThat(blank.open(first, 0)).isEmpty();
+        assertThat(blank.open(first, 0)).isEmpty();
+        assertThat(blank.open(say(gateway, 1, gateway.markOf(ID, OLD)), 0)
+                        .orElseThrow()
+                        .items())
+                .containsExactly(new Downlink.Ping(ADDRESS));
+    }
+
     private static DeviceLink device(Life life) {
         DeviceLink link = new DeviceLink(ID, SECRET.keysOf(ID));
         link.setMark(link.markOf(life.nonce()));

@@ -6,7 +6,7 @@ import org.rouse.wire.Life;
 
 /**
  * Chooses the mark with which one device is spoken to: that of its last frame, or else of its logged {@link Life}. A wrong choice loses the
- * frame. A device that is blank, or in another life, takes an unmarked frame as a call to speak, so a silent one is sent some.
+ * frame. A device that is in another life takes an unmarked frame as a call to speak, so a silent one is sent some.
  */
 final class SpokenMark {
     private static final int GOLDEN_RATIO = 0x9E3779B9;
