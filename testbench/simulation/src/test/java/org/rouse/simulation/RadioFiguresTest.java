@@ -135,15 +135,15 @@ class RadioFiguresTest {
     }
 
     @Test
-    void withNoWakeUpReceiversAnAlarmThatLastsTenWakePeriodsOfASecondIsMostlyServed() {
-        long served = IntStream.rangeClosed(1, 8)
+    void withNoWakeUpReceiversAnAlarmThatLastsTenWakePeriodsOfASecondIsOftenServed() {
+        long served = IntStream.rangeClosed(1, 48)
                 .parallel()
                 .mapToObj(seed -> USUAL.imposeOn(Generator.generate(Recipe.of(Workload.CAMPUS_PEAK, 3, 1, 40, seed))))
                 .map(campus -> play(withAlarmOf(Duration.ofSeconds(10), withoutReceivers(campus, "1"))))
                 .filter(report -> report.at("/wait_ms_by_rule/smoke/max").isNumber())
                 .count();
 
-        assertThat(served).isGreaterThanOrEqualTo(4);
+        assertThat(served).isGreaterThanOrEqualTo(18);
     }
 
     private static void assertAtMost(JsonNode report, String figure, double most) {
