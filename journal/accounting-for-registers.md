@@ -29,7 +29,8 @@ All directed tests passed when the first 2,000 seeds were played, and 7 of those
 | 809, 1616, 1831, and later 2287 | A release, or a put that a later one repeated, was shown `applied` while its start was in doubt. After a restart a part is known only by its tuples. |
 | 1383 | An unknown register that already showed its command was not taken note of, so a person's later value was written over. |
 
-The last two were in 0.4.1 as well, by their code. The judge also took a rule's dropped part for one that never ended, and now asks for its timeline.
+The last two were in 0.4.1 as well, by their code. A later sweep found two more. At 84002616 the initial value of a write-only point was repeated. At 84003492 a hold in doubt ran out after a second restart, and was shown `applied`.
+The judge also took a rule's dropped part for one that never ended, and now asks for its timeline.
 
 Three tests of a death at every moment, in `CommittedWritesTest` and `WiredFanTest`, and two of leases in `WiredEditTest`, now declare `write` and assert what they did. New ones have the same moments under `wait`.
 

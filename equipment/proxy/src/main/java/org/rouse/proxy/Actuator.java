@@ -370,7 +370,7 @@ record Actuator(@Nullable Command wanted, @Nullable Stood stood, List<Value> inD
     }
 
     boolean hasShown(long tuple) {
-        return hasTaken(tuple) && !isNotKept();
+        return hasTaken(tuple) && !isNotKept() && !isPresumed();
     }
 
     /** A reading that was near enough to the command before its write says nothing of a write that was refused or lost. */

@@ -76,12 +76,13 @@ final class DoubtfulWrites {
         }
     }
 
-    /** It is now known what is wanted of the point. An initial value with no record has not been written before. */
+    /** It is now known what is wanted of the point. An initial value with no record and no note has not been written before. */
     void resumed(int point, Actuator output, boolean isCommitted) {
         Point mapped = equipment.point(point);
-        boolean isOwed =
-                output.stood() == null ? isCommitted && output.owesAnythingButAStop() : output.owesAStart(mapped);
         boolean hasNoNote = suspected.remove(point);
+        boolean isOwed = output.stood() == null
+                ? (isCommitted || !hasNoNote) && output.owesAnythingButAStop()
+                : output.owesAStart(mapped);
         if (isOwed && !mapped.isReadable() && unverified.remove(point)) {
             leaveStopped(point);
         } else if (!isOwed && (hasNoNote || output.wanted() == null || !mapped.isReadable())) {

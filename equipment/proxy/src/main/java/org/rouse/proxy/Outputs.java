@@ -604,9 +604,12 @@ final class Outputs {
     }
 
     private void sawOutput(int point, Actuator.Seen seen) {
-        Actuator before = at(point);
-        Command wanted = before.wanted();
+        Command wanted = at(point).wanted();
         boolean isStop = Command.of(seen.value()).isStop();
+        // A file does not say what a presumed override showed, unless it was left stopped.
+        Actuator before = (!isStop && wanted != null && at(point).isPresumed() && doubts.isLeftStopped(point))
+                ? Actuator.presumedStopped(wanted, Value.of(0), 0)
+                : at(point);
         if (!isStop && !seen.value().equals(Equipment.NOT_A_NUMBER)) {
             doubts.dispel(point);
         }

@@ -15,6 +15,7 @@ import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Verb;
+import org.rouse.messages.proto.Vote;
 import org.rouse.messages.proto.WrittenOutputs;
 import org.rouse.tuples.DeviceTupleIds;
 
@@ -171,6 +172,48 @@ class DoubtfulWritesTest {
 
         assertLeftStopped();
         assertThat(rig.said).noneMatch(GatewayItem::hasApplied);
+    }
+
+    @Test
+    void aHoldInDoubtThatRunsOutAfterASecondRestartIsDropped() {
+        long part = rig.prepare(hold(SPEED, 80, 4_000));
+        dieAtTheWriteOf(() -> {
+            rig.commit(part);
+            rig.pass(1_000);
+        });
+        for (int restarts = 0; restarts < 2; restarts++) {
+            rig.restart();
+            rig.pass(2_000);
+        }
+        rig.pass(10_000);
+
+        assertThat(rig.acknowledgement(part).getBegan().getDropped()).isTrue();
+    }
+
+    @Test
+    void aFanInDoubtThatIsSetAtItsPanelWhileTheGatewayIsDownAgainIsThatPersons() {
+        dieAtTheWriteOf(() -> rig.perform(put(SPEED, 80)));
+        rig.restart();
+        rig.pass(2_000);
+        rig.registers[SPEED] = 33;
+        rig.restart();
+        rig.pass(2_000);
+
+        assertThat(rig.vote(rig.prepareForSafety(put(SPEED, 0)))).isEqualTo(Vote.Answer.REFUSED);
+    }
+
+    @Test
+    void theInitialValueOfAWriteOnlyPointIsNotRepeated() {
+        rig.readings[SPEED] = Equipment.Reading.NONE;
+        rig.places[SPEED]++;
+        rig.snapshot[SPEED] = 25;
+        dieAtTheWriteOf(() -> {
+            rig.restartWithBlankFlash();
+            rig.pass(2_000);
+        });
+        rig.restart();
+
+        assertLeftStopped();
     }
 
     @Test
