@@ -119,8 +119,8 @@ class DisabledThroughEditsTest {
         busy.await(renamed);
         busy.pass(20);
         busy.commit("put b1/b/fan (\"speed\", 0)");
-        busy.sample("b1/b/co2", "ppm", Value.of(100));
-        busy.sample("b1/b/co2", "ppm", Value.of(1500));
+        busy.sample("b1/a/co2", "ppm", Value.of(100));
+        busy.sample("b1/a/co2", "ppm", Value.of(1500));
 
         assertThat(busy.tuples("b1/b/fan"))
                 .as(accepted ? "the order was accepted" : "the order was refused")
