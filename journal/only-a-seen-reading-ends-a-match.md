@@ -29,6 +29,12 @@ The sensor turned unhealthy, its aggregate lost its quorum, and every rule on th
 | Call a boot's step blind whenever it shows the old tuples | The one-line sketch for seed 86018852. A sensor with a deadband says nothing new after a power cut, so its line would stay blind for good. It also leaves the timer counting from the boot. |
 | Date the boot's step by the first reading of a new incarnation | **Chosen.** Until then the line's watermark stands still, so verdicts wait. |
 
+## A wrong guess
+
+At first a `safety` rule let its match end and kept the doubt in memory. A new leader then had to doubt every first firing, also of a rule that had never fired. Its fired mark now stays in the log like any other, and the match is cut when the value returns.
+
+The checks took an aggregate's bag for any store bag, and had to learn that it goes unheard with its sensors.
+
 ## What is not structural
 
 `MissRecorder` still has a case for each way in which a date can be wrong. Seed 77330437 of the rooms added one: [a match behind a reading without a date](bug-match-behind-an-undated-reading.md).
