@@ -136,6 +136,20 @@ class MovedRuleTest {
     }
 
     @Test
+    void aRuleThatIsDueWhileItMayHaveMovedIsBlockedInItsOldHome() {
+        TestOperator operator = cutAsItMoves("when for 20s");
+        operator.waitS(700);
+
+        var status = operator.cluster.node(4).status();
+        operator.waitS(10);
+        assertThat(status.join().buildings())
+                .filteredOn(building -> building.status() != null)
+                .flatExtracting(building -> requireNonNull(building.status()).getAlarmsList())
+                .anyMatch(alarm ->
+                        alarm.getKind().equals("blocked") && alarm.getText().contains("moving it"));
+    }
+
+    @Test
     void aSafetyRuleThatFiresInBothHomesMarksBothFirings() {
         assertThat(commitsThroughACutOf(60, "priority safety; when for 20s"))
                 .extracting(Decision::getMayBeRepeat)
@@ -183,10 +197,9 @@ class MovedRuleTest {
     }
 
     /** The line fails as the catalog commits the edit. */
-    private static Collection<Decision> commitsThroughACutOf(int seconds, String heading) {
+    private static TestOperator cutAsItMoves(String heading) {
         SiteFiles site = Sites.of(2, RULE.formatted(heading, ALWAYS, 1));
         TestOperator operator = new TestOperator(PlacesTest.TWO_SITES, Sites.kept(site, "b2,north,"));
-        Map<TxnId, Decision> commits = commitsFromNowOn(operator);
         operator.waitS(5);
         long before = operator.cluster.node(1).siteVersion();
         operator.cluster.delayUs = (from, mailbox) -> 100_000;
@@ -198,6 +211,12 @@ class MovedRuleTest {
                 10);
         operator.cluster.linesDown.add("north");
         operator.cluster.delayUs = (from, mailbox) -> 0;
+        return operator;
+    }
+
+    private static Collection<Decision> commitsThroughACutOf(int seconds, String heading) {
+        TestOperator operator = cutAsItMoves(heading);
+        Map<TxnId, Decision> commits = commitsFromNowOn(operator);
         operator.waitS(seconds);
         operator.cluster.linesDown.clear();
         operator.waitS(30);

@@ -266,8 +266,8 @@ final class MatchHistory {
         hasNews = true;
     }
 
-    /** Ends a review. Nothing after {@code neededUs} is forgotten. */
-    void close(long neededUs) {
+    /** Ends a review. Nothing after {@code neededUs} is forgotten. The commits before a forgotten doubt go with it, or a later one would pass for a repeat. */
+    void close(long neededUs, List<AmbiguousMatches.Takeover> doubts) {
         if (!hasNews && !timeline.tracks.isEmpty()) {
             return;
         }
@@ -280,6 +280,8 @@ final class MatchHistory {
             for (Match match : before) {
                 headBeginUs = match.contains(horizonUs) ? match.beginUs() : headBeginUs;
             }
+            doubts.stream().filter(doubt -> doubt.atUs() <= horizonUs).forEach(doubt -> firsts.headSet(doubt.atUs())
+                    .clear());
             moveUp(horizonUs, headBeginUs);
             crossedWallUs = headBeginUs <= beforeUs ? crossedWallUs : null;
         }

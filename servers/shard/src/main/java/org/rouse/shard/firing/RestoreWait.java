@@ -23,7 +23,7 @@ final class RestoreWait {
     private static final long OTHERS_LOAD_WITHIN_US = 10_000_000;
 
     private static final long MOST_DEVICES_JOIN_WITHIN_US = 15_000_000;
-    static final String WHY = "a device whose health it reads has yet to be judged since a restore";
+    private static final String WHY = "a device whose health it reads has yet to be judged since a restore";
 
     private final Trigger trigger;
     private final LeaderContext context;
@@ -33,6 +33,7 @@ final class RestoreWait {
     private Loop.@Nullable Timer patience;
     private Loop.@Nullable Timer loading;
     private boolean isWatched;
+    private boolean awaitsAnAggregate;
 
     /** When the held match has lasted its time in the room, if its beginning is known. */
     private long dueUs;
@@ -49,7 +50,8 @@ final class RestoreWait {
     boolean holdsBack(boolean matches) {
         boolean hasChanged = changesSeen != trigger.changes;
         changesSeen = trigger.changes;
-        if (trigger.unknownAggregates.holdBack(matches)) {
+        awaitsAnAggregate = trigger.unknownAggregates.holdBack(matches);
+        if (awaitsAnAggregate) {
             return true;
         }
         if (onHealth.isEmpty() && !context.isPaused()) {
@@ -64,6 +66,11 @@ final class RestoreWait {
         boolean isNews = hasChanged && (!context.isPaused() || context.plan().owns(trigger.changed));
         return awaitsHealth(matches, hasFired, isNews && !Names.isHealth(trigger.changed))
                 || (!isNews && awaitsOtherLoads(hasFired && !matches));
+    }
+
+    /** Why it held the rule back at the last review. */
+    String why() {
+        return awaitsAnAggregate ? "an aggregate that it reads waits for its sensors" : WHY;
     }
 
     void stop() {

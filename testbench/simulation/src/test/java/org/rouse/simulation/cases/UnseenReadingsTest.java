@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +120,29 @@ class UnseenReadingsTest {
                 .extracting(attempt -> attempt.doubt().mayBeRepeat(), attempt -> attempt.doubt()
                         .mayHaveMissed())
                 .containsExactly(tuple(false, false), tuple(priority.equals("safety"), priority.equals("normal")));
+    }
+
+    /** From the rooms' seed 91301147. The far line dates the second commit a moment after its doubt, which is forgotten first. */
+    @Test
+    void aCommitThatMayBeARepeatNeverBecomesASureOne() {
+        Stage stage = new Stage(folder)
+                .wireDelayMs(1)
+                .device("a/gas", "sensor", "0")
+                .actuators("a/valve", "b/lamp")
+                .rules("bag b/mode")
+                .rules(
+                        "rule r; priority safety; when for 4s; rd a/gas (\"v\", 1); or b/mode (1); do; put a/valve (\"v\", 1); end")
+                .sample(10_000, "a/gas", 1, "")
+                .fault("at: 20s, do: wipe, target: device a/gas, for: 20s")
+                .sample(25_000, "a/gas", 0, "")
+                .sample(35_000, "a/gas", 1, "")
+                .request(50_000, "on", 5_000, "put b/mode (1)")
+                .request(55_000, "off", 5_000, "get b/mode (1)")
+                .request(60_000, "on again", 5_000, "put b/mode (1)");
+        CompletableFuture<List<String>> alarms = stage.alarmsAt(100_000);
+
+        assertThat(stage.play(120).commits("r")).hasSize(2);
+        assertThat(alarms.join()).doesNotContain("repeat r");
     }
 
     /** The sensor's boot is dated by its event, and its first reading by its join, some 8 s later. Its match ends before either. */
