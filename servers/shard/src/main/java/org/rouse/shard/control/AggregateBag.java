@@ -112,7 +112,7 @@ final class AggregateBag extends DerivedBag {
         }
         Iterator<Entry> found = context.state().shardBags().find(device, reading);
         boolean counts = found.hasNext() && isTrusted(device) && !outdated.contains(device);
-        boolean isNews = found.hasNext() && !counts ? unseen.add(device) : unseen.remove(device);
+        boolean isNews = (found.hasNext() && !counts) ? unseen.add(device) : unseen.remove(device);
         return tally.update(device, counts ? found.next().tuple().get(1) : null) || isSettled || isNews;
     }
 
