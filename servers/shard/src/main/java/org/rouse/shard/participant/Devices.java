@@ -384,11 +384,19 @@ public final class Devices implements Cells.Listener {
         return sample.getNumber() - sample.getSkipped().getCount();
     }
 
+    /** An age is in whole milliseconds. That rounding must not put a sample before the one that it follows. */
+    private long takenUs(DeviceState state, Sample heard) {
+        if (heard.hasAfterPreviousMs()) {
+            return Math.min(context.steadyUs(), state.sampledUs() + heard.getAfterPreviousMs() * 1000);
+        }
+        long byAgeUs = context.steadyUs() - heard.getAgeMs() * 1000;
+        boolean isSwapped = byAgeUs <= state.sampledUs() && byAgeUs + 1000 >= state.sampledUs();
+        return isSwapped ? Math.min(context.steadyUs(), state.sampledUs() + 1) : byAgeUs;
+    }
+
     private void log(DeviceSpec device, DeviceState state, Sample heard) {
         String name = device.getName();
-        long takenUs = heard.hasAfterPreviousMs()
-                ? Math.min(context.steadyUs(), state.sampledUs() + heard.getAfterPreviousMs() * 1000)
-                : context.steadyUs() - heard.getAgeMs() * 1000;
+        long takenUs = takenUs(state, heard);
         Sample sample = holdsAfterBoots.judged(device, heard, takenUs);
         // A change that its rules have yet to see must not share this sample's earlier date.
         context.agenda().matchNow();

@@ -3,9 +3,8 @@ package org.rouse.simulation.cases;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
 
-/** One point of a sensor begins a match, and another ends it at once. Seed 93000692 of {@code soak --rooms} found it. */
+/** One point of a sensor begins a match, and another ends it at once. Seed 93000692 of {@code soak --rooms} found it: brief-match-raises-no-alarm. */
 class BriefMatchAlarmTest {
     @TempDir
     Path folder;
@@ -16,7 +15,6 @@ class BriefMatchAlarmTest {
     }
 
     @Test
-    @KnownBug(name = "brief-match-raises-no-alarm", failsWith = "ended without a commit")
     void eachMatchOfAMillisecondRaisesTheAlarm() {
         play(1);
     }
