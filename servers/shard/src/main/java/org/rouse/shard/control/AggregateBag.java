@@ -47,6 +47,9 @@ final class AggregateBag extends DerivedBag {
     private final AggregateTally tally;
     private final Pattern reading;
 
+    /** The last change of a reading that its latest value was worked out from. */
+    private long workedOutUpTo;
+
     AggregateBag(LeaderContext context, Home home, String bag, Priority priority, Aggregate aggregate) {
         super(context, home, bag, priority, isPressing(context, bag, priority) ? 0 : SPACING_US);
         this.aggregate = aggregate;
@@ -64,6 +67,11 @@ final class AggregateBag extends DerivedBag {
             giveUpAfter(SAFETY_WAITS_US, aggregate.devices());
         }
         aggregate.devices().forEach(this::count);
+        if (!change().isEmpty()) {
+            // Nobody knows which readings the bag lacks.
+            List<Tuple> due = wanted(tuples(bag));
+            aggregate.devices().forEach(device -> context.aggregateLags().note(bag, device, due));
+        }
     }
 
     @Override
@@ -73,8 +81,26 @@ final class AggregateBag extends DerivedBag {
 
     @Override
     void changed(String name) {
-        if (name.equals(bag) || count(name)) {
+        if (name.equals(bag)) {
+            catchUp();
             reviewSoon();
+        } else if (count(name)) {
+            context.aggregateLags().note(bag, name, wanted(tuples(bag)));
+            reviewSoon();
+        }
+    }
+
+    @Override
+    void workedOut(boolean isShown) {
+        workedOutUpTo = context.aggregateLags().lastChange();
+        if (isShown) {
+            catchUp();
+        }
+    }
+
+    private void catchUp() {
+        if (context.aggregateLags().shown(bag, workedOutUpTo)) {
+            context.wakeups().signal(bag);
         }
     }
 

@@ -54,7 +54,18 @@ public final class Controls {
         this.feeds = feeds;
     }
 
+    /** Finds the aggregates that the last leader left behind their readings, before any rule looks at them. */
+    public void inherit() {
+        Map<String, Priority> priorities = priorities();
+        context.plan().derivations().forEach((bag, derivation) -> {
+            if (derivation instanceof Aggregate aggregate) {
+                new AggregateBag(context, home, bag, priorities.getOrDefault(bag, Priority.NORMAL), aggregate).retire();
+            }
+        });
+    }
+
     public void followPlan() {
+        context.aggregateLags().clear();
         Map<List<Object>, Control> former = controls;
         controls = new LinkedHashMap<>();
         BiConsumer<List<Object>, Supplier<Control>> keep =

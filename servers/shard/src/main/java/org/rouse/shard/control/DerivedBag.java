@@ -46,6 +46,9 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
     /** All that the bag should hold, given what it does. */
     abstract List<Tuple> wanted(List<Tuple> shown);
 
+    /** Hears that {@link #wanted} is what the bag holds, or else what its next change gives it. */
+    void workedOut(boolean isShown) {}
+
     @Override
     public final boolean ranksFirst() {
         return goesFirst;
@@ -70,6 +73,7 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
         }
         List<Line> lines = change();
         goesFirst &= !lines.isEmpty();
+        workedOut(lines.isEmpty());
         if (!lines.isEmpty()) {
             basis = List.copyOf(context.state().shardBags().entries(bag));
             begin(Derivation.AUTHOR, lines, priority, Limits.DEADLINE);
@@ -86,7 +90,7 @@ abstract sealed class DerivedBag extends Control permits AggregateBag, SettingBa
         return !context.isPaused() && !context.quarantine().holds(culprit());
     }
 
-    private List<Line> change() {
+    final List<Line> change() {
         List<Tuple> shown = tuples(bag);
         List<Tuple> missing = new ArrayList<>(wanted(shown));
         List<Line> lines = new ArrayList<>();

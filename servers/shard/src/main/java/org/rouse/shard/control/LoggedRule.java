@@ -11,6 +11,7 @@ import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
+import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.firing.FailureLog;
 import org.rouse.shard.home.Home;
@@ -56,6 +57,13 @@ abstract sealed class LoggedRule extends Control permits ControlLoop, WatchingRu
     @Override
     final void schedule(Runnable review) {
         context.agenda().match(review);
+    }
+
+    /** The logged bags, with each aggregate as new as the readings that the rule has beside it. */
+    final Bags logged() {
+        return context.aggregateLags().isEmpty()
+                ? context.state().shardBags()
+                : context.aggregateLags().over(context.state().shardBags(), bagsOf(rule.lines()));
     }
 
     final boolean mayAct() {

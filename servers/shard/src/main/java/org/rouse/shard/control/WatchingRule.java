@@ -116,8 +116,7 @@ final class WatchingRule extends LoggedRule {
 
     private Bags after(List<Effect> effects) {
         return new HeldOutputs(
-                context,
-                (bag, pattern) -> Overlay.find(context.state().shardBags().find(bag, pattern), bag, pattern, effects));
+                context, (bag, pattern) -> Overlay.find(logged().find(bag, pattern), bag, pattern, effects));
     }
 
     private boolean isInItsBag(Effect.Take take) {

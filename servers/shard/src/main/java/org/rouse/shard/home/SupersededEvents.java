@@ -21,7 +21,7 @@ import org.rouse.shard.state.SupersededTuples;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
 
-/** Takes the events that a release before 0.5.0 had superseded off their devices, one commit for each, once the upgrade is over. */
+/** Takes superseded events off their devices, one commit for each. Those of a release before 0.5.0 wait until the upgrade is over. */
 public final class SupersededEvents implements TransactionSpec.Owner {
     private static final String AUTHOR = "(superseded event)";
     private static final long RETRY_AFTER_US = 30_000_000;

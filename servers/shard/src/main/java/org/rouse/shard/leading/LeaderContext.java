@@ -32,6 +32,7 @@ public final class LeaderContext {
     private final LeaderTasks agenda;
     private final Proposals log;
     private final Wakeups wakeups = new Wakeups();
+    private final AggregateLags aggregateLags = new AggregateLags();
     private final Indexer indexer;
     private final Trace trace;
     private final BatteryAdmission batteryAdmission;
@@ -200,6 +201,10 @@ public final class LeaderContext {
 
     public Trace trace() {
         return trace;
+    }
+
+    public AggregateLags aggregateLags() {
+        return aggregateLags;
     }
 
     public Wakeups wakeups() {

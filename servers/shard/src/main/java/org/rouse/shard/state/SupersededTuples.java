@@ -8,7 +8,7 @@ import org.rouse.rules.matching.Overlay;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 
-/** Tuples that a release before 0.5.0 has given up as older than a {@code safety} put, and left in their bags. Rules still pass them over. */
+/** Tuples that are still in their bags, and that rules pass over: events that a newer one has overtaken, and whatever a release before 0.5.0 gave up as older than a {@code safety} put. */
 public record SupersededTuples(List<HeldUp.Queue> queues) {
     public static final SupersededTuples NONE = new SupersededTuples(List.of());
 

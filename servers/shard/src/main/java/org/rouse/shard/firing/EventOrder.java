@@ -1,0 +1,213 @@
+package org.rouse.shard.firing;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.HeldUp;
+import org.rouse.messages.proto.Reason;
+import org.rouse.platform.Loop;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
+import org.rouse.rules.Resets;
+import org.rouse.rules.matching.Effect;
+import org.rouse.rules.matching.Matcher;
+import org.rouse.shard.home.HomeTransaction;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.proto.Fact;
+import org.rouse.tuples.Condition;
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.IndexedBag;
+import org.rouse.tuples.Pattern;
+
+/**
+ * Keeps one device's events in their order across <em>rivals</em>: the rules of one home and priority that take them and command the same output.
+ *
+ * <p>An event waits for an older one that a rival is due to serve. If that rival has no match, may not fire or has been refused, the
+ * event goes ahead, and its commit supersedes the older one. So a start that cannot act neither delays a stop nor follows it.
+ */
+final class EventOrder {
+    /** A rival can stop being due without any change to the device's bag. */
+    private static final long LOOK_AGAIN_US = 100_000;
+
+    private final Trigger trigger;
+    private final LeaderContext context;
+
+    /** Each is a device and a point. */
+    private final Set<List<Object>> outputs = new HashSet<>();
+
+    /** The rule's firing whose last attempt ended with {@code nok}. */
+    private @Nullable OwedFiring refused;
+
+    private Loop.@Nullable Timer looking;
+
+    /** An older event's rule, and its device. */
+    private record Rival(Trigger trigger, String device) {}
+
+    EventOrder(Trigger trigger) {
+        this.trigger = trigger;
+        context = trigger.context;
+        for (List<Line> course : trigger.taken.isEmpty() ? List.<List<Line>>of() : trigger.rule.courses()) {
+            for (Line line : course) {
+                if (line instanceof Line.Put put && mayBeADevice(put.bag())) {
+                    outputs.add(List.of(put.bag(), put.fields().get(0)));
+                }
+            }
+        }
+    }
+
+    private boolean mayBeADevice(String bag) {
+        return context.plan().owns(bag)
+                ? context.plan().devices().containsKey(bag)
+                : !Names.isBuiltIn(bag)
+                        && !trigger.firings.home.meanings().sites().isStoreBag(bag);
+    }
+
+    /** Whether a firing with these effects must not begin yet. The rule is then reviewed again. */
+    boolean holdsBack(List<Effect> effects) {
+        Rival first = awaited(effects);
+        if (first == null) {
+            return false;
+        }
+        if (looking == null) {
+            looking = context.agenda().after(LOOK_AGAIN_US, () -> {
+                looking = null;
+                trigger.firings.review(trigger);
+            });
+        }
+        OwedFiring owed = trigger.owed;
+        if (owed != null && trigger.foremost() == null) {
+            String why = "an older event goes first, for the rule " + first.trigger.rule.name();
+            Blockage.Cause theirs = first.trigger.blockage.state.latest();
+            trigger.blockage.state.stoppedBy(theirs != null ? theirs : new Blockage.Cause(first.device, why));
+            if (!owed.isOnRecord()
+                    && context.steadyUs() - owed.sinceUs
+                            >= trigger.rule.deadline().toNanos() / 1000) {
+                trigger.firings.failures.abort(trigger.rule, Reason.DEADLINE, first.device, why);
+                owed.explained();
+                trigger.history().noteAttempt(owed.matchUs);
+            }
+        }
+        return true;
+    }
+
+    /** An older event may have become due since the firing began, or the firing may have bound a later event than it was meant to. */
+    boolean mayCommit(@Nullable HomeTransaction firing) {
+        List<Effect> takes = firing == null ? null : firing.takes();
+        return takes == null || awaited(takes) == null;
+    }
+
+    void aborted(HomeTransaction firing, Decision decision) {
+        if (!firing.wasCancelled()) {
+            refused = decision.getReason() == Reason.NOK ? trigger.owed : null;
+        }
+    }
+
+    /** Gives up the rivals' events that are older than these, in the same entry as the commit. */
+    void committed(List<Effect.Take> events) {
+        if (outputs.isEmpty() || context.clusterVersion() < Resets.CLUSTER_VERSION) {
+            return;
+        }
+        for (Effect.Take event : events) {
+            for (Trigger other : trigger.firings.takersOf(event.bag())) {
+                List<Entry> passed = isRival(other) ? passedOver(other, event) : List.of();
+                if (!passed.isEmpty()) {
+                    supersede(event.bag(), passed);
+                    String why = "a newer event has been served first, by the rule " + trigger.rule.name();
+                    other.cancel(why);
+                    trigger.firings.failures.abort(other.rule, Reason.SUPERSEDED, event.bag(), why);
+                    trigger.firings.takersOf(event.bag()).forEach(trigger.firings::review);
+                }
+            }
+        }
+    }
+
+    private @Nullable Rival awaited(List<Effect> effects) {
+        for (Effect.Take event : outputs.isEmpty() ? List.<Effect.Take>of() : MatchTimeline.eventsIn(effects)) {
+            for (Trigger other : trigger.firings.takersOf(event.bag())) {
+                Matcher.Solution oldest = isRival(other) && other.order.isGettingOn() ? other.inputs.match() : null;
+                if (oldest != null
+                        && MatchTimeline.eventsIn(oldest.effects()).stream()
+                                .anyMatch(its -> its.bag().equals(event.bag()) && isOlder(its.entry(), event))) {
+                    return new Rival(other, event.bag());
+                }
+            }
+        }
+        return null;
+    }
+
+    private boolean isRival(Trigger other) {
+        return !other.equals(trigger)
+                && other.rule.priority() == trigger.rule.priority()
+                && !Collections.disjoint(outputs, other.order.outputs);
+    }
+
+    /** Whether only devices or other transactions keep the rule from serving a match. */
+    private boolean isGettingOn() {
+        OwedFiring owed = trigger.owed;
+        Long restingUs = context.state().restingSinceUs(trigger.id);
+        return (owed == null ? trigger.dwellUs() == 0 : !owed.equals(refused))
+                && !trigger.inputs.lackOne()
+                && context.state().notes().disabled(trigger.rule.name(), context.steadyUs()) == null
+                && (restingUs == null
+                        || context.steadyUs() - restingUs >= trigger.rule.rest().toNanos() / 1000);
+    }
+
+    /** Those that some rule without such an output is due to take are left to it. */
+    private List<Entry> passedOver(Trigger rival, Effect.Take served) {
+        List<Entry> passed = new ArrayList<>(0);
+        for (Entry entry : context.state().shardBags().entries(served.bag())) {
+            if (isOlder(entry, served)
+                    && takes(rival, served.bag(), entry)
+                    && !trigger.superseded().contain(served.bag(), entry)
+                    && trigger.firings.takersOf(served.bag()).stream()
+                            .noneMatch(other -> other.inputs.gone.contains(new Effect.Take(served.bag(), entry))
+                                    || (!other.equals(trigger)
+                                            && !isRival(other)
+                                            && other.owed != null
+                                            && takes(other, served.bag(), entry)))) {
+                passed.add(entry);
+            }
+        }
+        return passed;
+    }
+
+    private void supersede(String device, List<Entry> events) {
+        HeldUp.Builder held = HeldUp.newBuilder().setRule(trigger.id).setWhy("newer events have been served");
+        HeldUp before = context.state().heldUp(trigger.id);
+        for (HeldUp.Queue queue : before == null ? List.<HeldUp.Queue>of() : before.getSupersededList()) {
+            IndexedBag bag = context.state().shardBags().bag(queue.getBag());
+            if (bag == null || bag.find(Protos.pattern(queue.getPatternList())).hasNext()) {
+                held.addSuperseded(queue);
+            }
+        }
+        for (Entry event : events) {
+            Pattern exact = new Pattern(
+                    event.tuple().fields().stream().map(Condition::equalTo).toList());
+            held.addSupersededBuilder().setBag(device).setNewestId(event.id()).addAllPattern(Protos.data(exact));
+        }
+        context.log().record(Fact.newBuilder().setHeldUp(held));
+    }
+
+    private static boolean takes(Trigger taker, String device, Entry event) {
+        return taker.rule.when().stream()
+                .anyMatch(line -> line instanceof Line.Seek seek
+                        && seek.verb() == Line.Verb.GET
+                        && seek.bag().equals(device)
+                        && new Pattern(seek.fields().stream()
+                                        .map(Line.Field::condition)
+                                        .toList())
+                                .fits(event.tuple()));
+    }
+
+    /** The ids of a device's samples count downward. */
+    private static boolean isOlder(Entry entry, Effect.Take event) {
+        return DeviceTupleIds.isSampled(entry.id())
+                && entry.id() > event.entry().id();
+    }
+}
