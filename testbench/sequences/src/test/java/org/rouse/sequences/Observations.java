@@ -13,7 +13,7 @@ final class Observations {
     private record Change(String state, long atUs) {
         @Override
         public String toString() {
-            return state + " at " + atUs / 100_000 / 10.0 + " s";
+            return state + " at " + Math.round(atUs / 1e5) / 10.0 + " s";
         }
     }
 
