@@ -19,7 +19,7 @@ sealed interface TestStep {
     record Become(List<String> devices, @Nullable BoardCondition condition) implements TestStep {}
 
     /** A person's transaction. */
-    /** @param resets whether the person names each latch that is in the way */
+    /** With {@code resets}, the person names each latch that is in the way. */
     record Send(String building, Priority priority, String lines, boolean resets) implements TestStep {}
 
     record Wait(Duration time) implements TestStep {}
