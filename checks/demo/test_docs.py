@@ -93,7 +93,7 @@ class WithTheDemoTest(DemoCase):
     def test_the_daily_work(self):
         shutil.copytree(self.told(r"^ +site +(\S+)"), self.reader.folder / "site")
         for (page, words), expected in {
-            ("daily-work", "rouse plan"): r"(?s)Adds: 1 bag.*purge:b01/c01/lab-1",
+            ("daily-work", "rouse plan"): r"(?s)Adds: 1 bag.*Version 2 is in force.*1 rule disabled for 8h",
             ("daily-work", "rouse history"): "purge:b01/c01/lab-1",
             ("backups", "rouse backup"): "Resumed b01, b02",
             ("backups", "rouse pause"): "Resumed b01",
