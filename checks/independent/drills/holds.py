@@ -180,6 +180,11 @@ def two_sources(desk):
 
 
 def holds_together(desk):
+    position = desk.record.stamp()
+    end = desk.run(*(_hold(device, position, " for 2s") for device in (VALVE, PUMP)))["end"]
+    got = [end, position in desk.annex.positions(VALVE) + desk.annex.positions(PUMP)]
+    if desk.cluster.latches:  # The refusal came with the same version.
+        desk.expect("paired-holds-are-refused", "two timed holds that do not say `may end apart`", got, ["refused:invalid", False], ["400", False])
     _play_stage(desk, 2, is_pump_timed=True, pump_off_s=None)
 
 
