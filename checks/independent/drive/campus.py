@@ -38,6 +38,7 @@ PLANT = {
     "sun": DEVICES["co2"], "shade-1": DEVICES["fan"], "shade-2": DEVICES["fan"], "shade-3": DEVICES["vent"],
     "sky": DEVICES["co2"], "lamp-1": DEVICES["fan"], "lamp-2": DEVICES["fan"], "lamp-3": DEVICES["vent"],
     "leak": DEVICES["button"], "clear": DEVICES["button"], "demand": DEVICES["button"], "gas": DEVICES["fan"],
+    "switch": (20, True, [("start", "event", "", ""), ("stop", "event", "", "")]), "motor": DEVICES["vent"],
 }
 
 
@@ -145,7 +146,7 @@ class Campus:
             devices.append((name, self.gateways[cell], wake_s, "yes" if on_demand else "no"))
             for point, role, most, initial in own_points:
                 role = "actuator" if role.startswith("held") else role
-                expires_s = {"press": "never", "knock": KNOCK_S}.get(point, "")
+                expires_s = {"press": "never", "start": "never", "stop": "never", "knock": KNOCK_S}.get(point, "")
                 points.append((name, point, role, "number", "", most, initial, expires_s))
         text, resets = [], self._resets()
         for bag, tuples in self.store_bags.items():
@@ -203,6 +204,8 @@ def _plant_rules(plant, edition):
         f"pace:{plant}": [f'rd {plant}/heat ("ppm", ?id > 1000)', receipt],
         f"linger:{plant}": [f'rd {plant}/damp ("ppm", ?id > 1000)', receipt],
         f"smoke:{plant}": [f'rd {plant}/smoke ("ppm", ?id > 1000)', receipt],
+        f"start:{plant}": [f'get {plant}/switch ("start", ?id)', f'put {plant}/motor ("position", ?id)', receipt],
+        f"stop:{plant}": [f'get {plant}/switch ("stop", ?id)', f'put {plant}/motor ("position", ?id)'],
         f"follow:{plant}": [f'rd {plant}/light ("ppm", ?id > 1000)', f'put {plant}/blind ("position", ?id)'],
     }
 

@@ -26,7 +26,7 @@ from .stock import Stock
 from .upkeep import Upkeep
 from .warden import reset_latches
 from .watchers import DeviceLogs, follow_outcomes
-from .workload import crowd, drift, flicker, hold_long, leak, stir
+from .workload import crowd, drift, flicker, hold_long, jog, leak, stir
 
 BETWEEN_ORDEALS_S = 3
 DEAD_FOR_GOOD_S = 3
@@ -163,7 +163,7 @@ class Trial:
                 stir, zones, sensors, rate, self._options.ramp, self._cluster, self._random(zones[0].name),
                 self._record, self._stop_load,
             ))
-        for job in (crowd, flicker, leak):
+        for job in (crowd, flicker, leak, jog):
             load.append(self._spawn(job, campus.plants, self._cluster, self._random(job.__name__), self._record, self._stop_load))
         for plant, kind in itertools.product(campus.plants, ("sun", "sky")):
             chance = self._random(f"{plant.name}/{kind}")

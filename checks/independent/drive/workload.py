@@ -16,6 +16,7 @@ DRIFT_GAPS_S = ((0.005, 0.08), (0.005, 0.08), (0.2, 0.8))  # The slow drift outl
 DRIFT_REST_S = (4, 8)
 LEAK_GAPS_S = (0.01, 0.4)
 LEAK_EVERY_S = 2  # For each plant, besides the gaps.
+JOG_SIZES = (2, 6)
 CROWD_SIZES = (2, 8)
 CROWD_GAPS_S = (0.01, 0.06)
 CROWD_EVERY_S = 6  # For each stile. Its 64 places must outlast an outage.
@@ -217,6 +218,17 @@ def crowd(plants, cluster, random, record, stop):
                 sense(plant, kind, "press", record.stamp(), cluster, record)
                 time.sleep(random.uniform(*CROWD_GAPS_S))
             if stop.wait(max(0, ends - time.monotonic())):
+                return
+
+
+def jog(plants, cluster, random, record, stop):
+    """Presses a motor's start and stop, each of which has its own rule, faster than those can fire."""
+    while True:
+        for plant in random.sample(plants, len(plants)):
+            for point in random.choices(["start", "stop"], [2, 1], k=random.randint(*JOG_SIZES)):
+                sense(plant, "switch", point, record.stamp(), cluster, record)
+                time.sleep(random.uniform(*CROWD_GAPS_S))
+            if stop.wait(CROWD_EVERY_S / len(plants)):
                 return
 
 

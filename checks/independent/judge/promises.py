@@ -17,7 +17,7 @@ PROMISES = (
     devices.valid_at_decision, devices.fresh_votes,
     devices.act_only_after_commit, devices.exactly_its_part, devices.pending_until_applied, sent.sent_values_arrive,
     bounds.action_bound, bounds.parts_told_in_time, bounds.locks_end,
-    rules.once_a_match, rules.match_timing, rules.events_expire, rules.no_match_forgotten,
+    rules.once_a_match, rules.events_in_order, rules.match_timing, rules.events_expire, rules.no_match_forgotten,
     missed.no_silent_miss, missed.missed_is_true, stages.then_order, holds.highest_hold_wins, holds.long_hold_lasts,
     holds.ended_holds_are_told, batteries.budget_is_earned, service.true_spare, reports.alarms_kept, reports.true_history,
     reports.true_health, upkeep.edits_take_effect, upkeep.disabled_rules_rest, upkeep.old_unit_shut_out,

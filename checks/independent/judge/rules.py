@@ -38,6 +38,21 @@ def once_a_match(history):
             yield f"{device} gave up its events out of order: {taken}"
 
 
+def events_in_order(history):
+    """One device's events take effect in the order in which they occurred, if their rules command one output at one priority."""
+    for device in list(history.device_lines):
+        latest = {}
+        for _, item in history.acts(device):
+            for writer in history.writers.get(item, ()):
+                commit = history.by_name.get(writer.follows, writer)
+                verb, event = commit.ops[0]
+                if commit.rule and verb == "get" and event in history.stimuli:
+                    queue = event[0], item[1], history.priority_of(commit.rule)
+                    before, latest[queue] = latest.get(queue, event), event
+                    if history.stimuli[event]["sent"] < history.stimuli[before]["sent"]:
+                        yield f"{device} took {item} for {event}, after its command for the later {before}"
+
+
 def _blind_since(history, before, commit):
     """The blind times that can excuse this commit's doubt whether it repeats the one before."""
     verb, (sensor, *_) = commit.ops[0]
