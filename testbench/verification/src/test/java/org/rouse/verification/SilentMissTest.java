@@ -1,5 +1,6 @@
 package org.rouse.verification;
 
+import static java.util.Objects.requireNonNull;
 import static org.rouse.verification.Story.CO2;
 import static org.rouse.verification.Story.READER;
 import static org.rouse.verification.Story.tuple;
@@ -81,13 +82,13 @@ class SilentMissTest {
 
     @Test
     void aCommitOnAValueThatAWipedSensorReadAgainServesTheMatchAfterTheWipe() {
-        String points = HOODED.get(SiteFiles.POINTS)
+        String points = requireNonNull(HOODED.get(SiteFiles.POINTS))
                 .replace("type\n", "type,deadband\n")
                 .replace("number\n", "number,\n");
         Story story = new Story(
                 Story.PURGE,
                 Map.of(
-                        SiteFiles.DEVICES, HOODED.get(SiteFiles.DEVICES),
+                        SiteFiles.DEVICES, requireNonNull(HOODED.get(SiteFiles.DEVICES)),
                         SiteFiles.POINTS, points.replace("ppm,sensor,number,", "ppm,sensor,number,200")));
         logged(story, 1_100, CO2, story.ppm(1_000, 950));
         Tuple high = tuple("ppm", 1100);
@@ -218,7 +219,7 @@ class SilentMissTest {
                         SiteFiles.DEVICES,
                         HOODED.getOrDefault(SiteFiles.DEVICES, ""),
                         SiteFiles.POINTS,
-                        HOODED.get(SiteFiles.POINTS) + "a/lab/co2,on,sensor,number\n"));
+                        requireNonNull(HOODED.get(SiteFiles.POINTS)) + "a/lab/co2,on,sensor,number\n"));
         logged(story, 1_100, CO2, story.publish(1_000, CO2, tuple("on", 0)));
         logged(story, 2_100, CO2, story.ppm(2_000, 1500));
         int held = story.sample(3_000, CO2, tuple("ppm", 600));
