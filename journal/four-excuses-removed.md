@@ -46,6 +46,7 @@ Each fails on 0.4.1, and passed with the same product and the mended check. Each
 | Build | Seeds | Failed |
 |---|---|---|
 | 0.4.1's product, first tries of the checks | 1,000 ordinary, 1,000 `--rooms`, 200 `--plant`, from 91000001 | The five above. Also 91000733 (`no-match-forgotten`, as on 0.4.1) and 91000912 (`no-bag-blocked`), which were not traced. |
-| `7be29525` | The same numbers, from 93000001 | 4. In 93000002 the soak's operator used one key twice. [93000511](bug-many-late-matches-share-a-record.md) and [93000692](bug-brief-match-raises-no-alarm.md) of `--rooms` are bugs. The fourth's number was not kept. |
+| `7be29525` | The same numbers, from 93000001 | 4. In 93000002 the soak's operator used one key twice. [93000511](bug-many-late-matches-share-a-record.md) and [93000692](bug-brief-match-raises-no-alarm.md) of `--rooms` are bugs. The fourth, an ordinary seed, was not noted. |
+| `0c94d509` | 1,000 ordinary, from 93000003 | None |
 
 Only 93000692 needed one of the stricter checks. All were run without the rough seeds.

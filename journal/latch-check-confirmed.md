@@ -61,6 +61,9 @@ Each had 4 cells, on 8 cores that other work kept busy.
 | `63529f4c` | Seed 2, with the drills of holds, latches and interlocks, 21 faults | 63 passed. `rejoins-in-time` failed four times, the three shown by 5.5 to 7.4 s, with no core idle in 181 of 258 s. It was not run again. |
 | `0c94d509` | Seed 3, with the drills of alarms, `blocked`, a restored alarm and stalled logs, 9 faults | 61 passed |
 | `0c94d509` | Seed 4, `--upgrade-from` 0.4.1 `--mixed`, 15 faults | 53 passed |
+| `0c94d509` | Seed 5, with a switch whose start and stop have a rule each | `events-in-order` and `once-a-match` failed, as they should before [that fix](bug-stop-is-overtaken-by-an-older-start.md). 52 passed. |
+| `baf6a3de` and that fix | CI's, 20 faults | 54 passed |
+| `88aceb17` and that fix | Seed 7, with the drill of paired holds and no lasting faults, 13 faults | 58 passed |
 
 The first run had 299 latches: 110 were reset by clients, 71 by the operator and 61 by rules. There were 236 refusals, of which 29 came after a stale or partial reset.
 With the rules' names taken out of its record the judge found 61 violations, and with the clients' 202.
