@@ -155,7 +155,7 @@ public final class GatewayLink {
     }
 
     /** What a frame says, and the mark that it bears, if it is of this version. */
-    private record Reading(int version, byte[] plain, List<Uplink> meant, int mark) {}
+    private record Reading(int version, Bytes plain, List<Uplink> meant, int mark) {}
 
     private Optional<Received> openJoined(Sender sender, Frame frame, ShortUplink.Guess guess, Life life) {
         boolean isExact = HeardMarks.isExact(life, incarnation(frame));
@@ -165,8 +165,8 @@ public final class GatewayLink {
             UplinkCipher cipher = new UplinkCipher(sender.cipher, version);
             byte[] plain = cipher.peek(frame);
             List<Uplink> meant = ShortUplink.isShort(plain) ? ShortUplink.expand(plain, guess) : List.of();
-            Reading reading =
-                    new Reading(version, plain, meant, cipher.markOn(frame, plain, UplinkCodec.payload(meant)));
+            Reading reading = new Reading(
+                    version, new Bytes(plain), meant, cipher.markOn(frame, plain, UplinkCodec.payload(meant)));
             if (version == VERSION
                     ? sender.marks.accepts(reading.mark, life, incarnation(frame))
                     : reading.mark == Life.UNMARKED) {
@@ -190,7 +190,7 @@ public final class GatewayLink {
             sender.version = reading.version;
         }
         long count = frame.counter() & DeviceLink.MAX_COUNT;
-        List<Uplink> items = reading.meant.isEmpty() ? UplinkCodec.parse(reading.plain) : reading.meant;
+        List<Uplink> items = reading.meant.isEmpty() ? UplinkCodec.parse(reading.plain.toArray()) : reading.meant;
         return Optional.of(new Received(
                 frame.source(),
                 reading.version,
