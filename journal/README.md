@@ -23,6 +23,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [What a summary of skipped readings means](skipped-readings.md)
 - [Aggregates, loops and settings are store bags](sequences-as-store-bags.md)
 - [Tests of a site's rules](rule-tests.md)
+- [Only a seen reading ends a match](only-a-seen-reading-ends-a-match.md)
 
 ### Transactions
 
@@ -42,6 +43,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Holds, and all or nothing in the plant](holds-and-all-or-nothing.md)
 - [One start for the timed holds of a stage](shared-starts.md)
 - [Interlocks](interlocks.md)
+- [A `safety` put latches its output](safety-latch.md)
 
 ### The radio
 
@@ -54,6 +56,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Safety rules in a full cell](right-of-way.md)
 - [A radio on which frames collide](contended-radio.md)
 - [The worst links, and the way to the radio's limit](worst-links.md)
+- [Each life of a device marks its frames](marked-lives.md)
 
 ### Devices and batteries
 
@@ -74,6 +77,9 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [BACnet controllers as participants](bacnet-client.md)
 - [Rouse as a BACnet device](bacnet-server.md)
 - [Devices over MQTT](mqtt-devices.md)
+- [The proxy writes only over values that it can account for](accounting-for-registers.md)
+- [BACnet writes are judged at their commit, and each request runs](bacnet-writes-are-judged-at-their-commit.md)
+- [Reports over MQTT go by their time](mqtt-reports-go-by-their-time.md)
 
 ### Site files and edits
 
@@ -91,6 +97,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Keeping the audit and the trends](audit-and-trends.md)
 - [Sweeps of the soak after 0.4.0](sweeps-after-0.4.0.md)
 - [Which of the checks' excuses the promises allow](audit-of-excuses.md)
+- [Names and measurements in a rule's alarms](alarm-names.md)
 
 ### Replication and recovery
 
@@ -105,6 +112,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [The cluster version](cluster-version.md)
 - [Rolling only from 0.3.0](rolling-only-from-0.3.0.md)
 - [A table of stored state against lifecycle paths](lifecycle-table.md)
+- [A time is measured, or unknown](measured-time.md)
 
 ### Several sites
 
@@ -165,6 +173,9 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [The third hunt after 0.4.0, and the work on time limits](third-hunt-after-0.4.0.md)
 - [An independent test of the upgrade to 0.4.1](upgrade-test-before-0.4.1.md)
 - [The last hunt before 0.4.1](last-hunt-before-0.4.1.md)
+- [Four excuses that could hide a wrong answer](four-excuses-removed.md)
+- [Is the check of latches as strict as the old one?](latch-check-confirmed.md)
+- [Two checks for what a leader keeps to itself](two-checks-of-the-shard.md)
 
 ### Measuring
 
@@ -246,6 +257,11 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A webhook took a rerouted alarm for cleared](bug-webhook-clears-a-rerouted-live-alarm.md)
 - [A receiver was left believing that an active alarm was shelved](bug-webhook-left-believing-alarm-shelved.md)
 - [An outage erased a wired point's trend back to its last change](bug-wired-trend-erased-back-to-last-change.md)
+- [The audit finds nothing for a point](bug-audit-misses-a-point.md)
+- [A rule that cannot commit tells nobody](bug-blocked-rule-is-silent.md)
+- [A safety rule's match of a millisecond raised no alarm](bug-brief-match-raises-no-alarm.md)
+- [A lost notice of a change raised a false alarm](bug-lost-cov-notice-raises-a-false-alarm.md)
+- [A second call raises no alarm while the first stands](bug-second-call-raises-no-alarm.md)
 
 ### API, console and connectors
 
@@ -336,6 +352,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A request that lay unread at a frozen coordinator undid a safety put](bug-frozen-node-renews-a-request.md)
 - [A request that waited in a connector undid a safety put](bug-mqtt-request-undoes-a-safety-put.md)
 - [The new console could not act at a coordinator of 0.4.0](bug-new-console-cannot-act-at-0-4-0.md)
+- [An old `auth_time` passes for a fresh sign-in](bug-old-sign-in-passes-for-fresh.md)
 
 ### Backups and recovery
 
@@ -408,6 +425,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A reading that nobody heard during a pause was dropped at `resume`](bug-unheard-reading-lost-at-resume.md)
 - [A backup from just after an upgrade can restore other rules](bug-upgraded-backup-gains-a-rule.md)
 - [A restore fires a rule on another building's aggregate again](bug-restore-fires-a-far-aggregates-rule-again.md)
+- [A site's only coordinator served from an old disk when it heard nobody](bug-lone-old-disk-serves-a-moved-building.md)
+- [An old backup runs waiting stages at once](bug-old-backup-runs-stages-at-once.md)
 
 ### Batteries and pacing
 
@@ -511,6 +530,11 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A pump ran its time behind a closed valve](bug-timed-holds-never-stand-together.md)
 - [A waiting command undid a safety put](bug-waiting-command-undoes-safety-put.md)
 - [A rule that waited for a hold undid a safety command](bug-waiting-rule-undoes-safety.md)
+- [A failover could end a long hold early](bug-failover-ends-a-long-hold.md)
+- [A failover lost the alarm `exempted`](bug-failover-loses-exempted.md)
+- [A damper opened while its fan was held off](bug-rd-passes-a-held-output.md)
+- [A rename kept an exempt rule's last stage waiting for ever](bug-rename-ends-an-exemption.md)
+- [A repaired device comes back with an old hold](bug-returned-device-keeps-an-old-hold.md)
 
 ### Matches, timers and the clock
 
@@ -663,6 +687,16 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [With no wake-up receivers, a match that lasted two wake periods went unserved](bug-windows-are-missed-in-a-busy-cell.md)
 - [A wiped sensor's first reading passes for a new match](bug-wiped-sensor-renews-a-match.md)
 - [A restart with a wrong date ended a disable](bug-wrong-date-ends-a-disable.md)
+- [A failover and a wipe hid a miss](bug-failover-and-wipe-hide-a-miss.md)
+- [A forgotten doubt passed for a sure repeat](bug-forgotten-doubt-passes-for-a-repeat.md)
+- [A late first reading made a false miss](bug-late-first-reading-makes-a-false-miss.md)
+- [Two ways in which a loop's integral grew too much](bug-loops-count-and-keep-too-much.md)
+- [Many matches behind a late reading share one record](bug-many-late-matches-share-a-record.md)
+- [A match behind a reading without a date had no record](bug-match-behind-an-undated-reading.md)
+- [The restart of one alternative raised a doubt](bug-restart-of-one-alternative-raises-a-doubt.md)
+- [A rule saw a new reading beside an aggregate of the old one](bug-rule-sees-a-reading-before-its-aggregate.md)
+- [A skipped hour lost a `when for`](bug-skipped-hour-loses-a-when-for.md)
+- [An older start undid a later stop](bug-stop-is-overtaken-by-an-older-start.md)
 
 ### Modbus and BACnet
 
@@ -736,6 +770,9 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A gateway with wired equipment kept its cell when its radio died](bug-wired-cell-keeps-a-dead-radio.md)
 - [Wired sensors used up their cell's ration of samples](bug-wired-samples-starve-a-cell.md)
 - [An uptime that runs over passes for a restart](bug-wrapped-uptime-restarts-a-stopped-fan.md)
+- [One slow host name silenced all Modbus equipment](bug-modbus-name-lookup-silences-all.md)
+- [Renamed files were not synced in their folders](bug-renames-are-not-synced.md)
+- [A suspended gateway overran a hold, and trusted an old report](bug-suspended-gateway-overruns-a-hold.md)
 
 ### The radio and devices
 
@@ -752,6 +789,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A device with many tuples was listed with old ones](bug-readings-lose-points-past-32-tuples.md)
 - [A device with no wake-up receiver and a very short period was never reached](bug-short-wake-period-never-met.md)
 - [A wide read was neither served nor refused](bug-wide-read-never-commits.md)
+- [A gateway that had returned never got its cell back](bug-cell-stays-on-its-backup.md)
+- [A wiped button lost its logged events in silence](bug-wipe-drops-logged-events.md)
 
 ### Replication and overload
 
@@ -906,6 +945,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A rule that only watched changed whose hold another rule released](bug-watch-only-rule-redirects-a-release.md)
 - [`where has` dropped a line with no warning](bug-where-has-drops-a-line-without-warning.md)
 - [A replay left out a command that came just before its end](bug-replay-omits-its-last-command.md)
+- [A reason passes for a rollback](bug-why-passes-for-a-rollback.md)
 
 ### Tests and checks
 
@@ -924,6 +964,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A rule lost its turn at a promised point](bug-tests-step-round-a-bug-waiting.md)
 - [Tests that depended on timing](bug-tests-that-race.md)
 - [`rouse verify` passed what it should have failed](bug-verify-is-blind.md)
+- [The judge called skipped readings false misses in a run that was cut short](bug-peak-records-a-false-miss.md)
 
 ### Transactions and rules
 

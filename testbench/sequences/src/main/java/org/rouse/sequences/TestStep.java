@@ -18,8 +18,7 @@ sealed interface TestStep {
     /** A change of condition. Null is a loss of power. */
     record Become(List<String> devices, @Nullable BoardCondition condition) implements TestStep {}
 
-    /** A person's transaction. */
-    /** With {@code resets}, the person names each latch that is in the way. */
+    /** A person's transaction. With {@code resets}, the person names each latch that is in the way. */
     record Send(String building, Priority priority, String lines, boolean resets) implements TestStep {}
 
     record Wait(Duration time) implements TestStep {}

@@ -22,12 +22,10 @@ import org.rouse.platform.files.DurableFiles;
 final class PartFile implements AutoCloseable {
     private static final int MOST_TRIES = 10;
 
-    private final Path folder;
     private final Path path;
     private final FileChannel channel;
 
     private PartFile(Path folder) throws IOException {
-        this.folder = folder;
         path = folder.resolve(
                 ".backup" + Long.toUnsignedString(ThreadLocalRandom.current().nextLong()) + ".part");
         path.toFile().deleteOnExit();
