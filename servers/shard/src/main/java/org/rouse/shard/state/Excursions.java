@@ -42,6 +42,8 @@ public final class Excursions {
     /** Before any reading, and so the due time of an excursion that may have lasted for any time. */
     private static final long UNTIMED_US = Long.MIN_VALUE / 4;
 
+    private static final String MAYBE_BRIEF = ", maybe for less than its delay";
+
     private final Map<AlarmKey, Excursion> open = new LinkedHashMap<>();
     private final ArrayDeque<Excursion> over = new ArrayDeque<>();
 
@@ -219,7 +221,10 @@ public final class Excursions {
         AlarmKey key = side.keyOf(limit.getName());
         String breach = side.breach(limit, reading.value);
         Alarm alarm = state.alarms.find(key);
-        Excursion known = open.computeIfPresent(key, (same, timed) -> withDelayOf(limit, timed));
+        Excursion known = open.computeIfPresent(
+                key,
+                (same, timed) ->
+                        breach == null ? endedBy(reading, withDelayOf(limit, timed)) : withDelayOf(limit, timed));
         if (alarm != null && !alarm.getCauseEnded()) {
             open.remove(key);
             if (side.isNormal(limit, reading.value)) {
@@ -230,13 +235,13 @@ public final class Excursions {
         } else if (known != null && (reading.takenUs >= known.getDueSteadyUs() || limit.getDelayMs() == 0)) {
             if (side.isNormal(limit, reading.value)) {
                 open.remove(key);
-                boolean mayBeBrief = limit.getDelayMs() > 0 && reading.mayPrecede(known.getDueSteadyUs());
+                boolean mayBeBrief = limit.getDelayMs() > 0
+                        && reading.mayPrecede(known.getDueSteadyUs())
+                        && !known.getText().contains(MAYBE_BRIEF);
                 over.add(known.toBuilder()
                         .setOver(true)
                         .setText(known.getText()
-                                + (mayBeBrief
-                                        ? ", maybe for less than its delay, since the next reading was held up"
-                                        : ""))
+                                + (mayBeBrief ? MAYBE_BRIEF + ", since the next reading was held up" : ""))
                         .build());
             }
         } else if (breach == null) {
@@ -248,6 +253,7 @@ public final class Excursions {
                             .setLimit(limit.getName())
                             .setSide(side.detail)
                             .setDelayMs(side == LimitSide.EITHER ? 0 : limit.getDelayMs())
+                            .setMayBeDueEarlierUs(reading.unsureMs * 1_000L)
                             .setDueSteadyUs(Long.MAX_VALUE);
             open.put(
                     key,
@@ -257,6 +263,17 @@ public final class Excursions {
                                     + " read " + reading.value + breach)
                             .build());
         }
+    }
+
+    /** One whose first reading was held up began before its date, and so may have lasted for its delay after all. */
+    private static Excursion endedBy(Reading reading, Excursion known) {
+        long shortUs = known.getDueSteadyUs() - reading.takenUs;
+        return shortUs > 0 && shortUs <= known.getMayBeDueEarlierUs()
+                ? known.toBuilder()
+                        .setDueSteadyUs(reading.takenUs)
+                        .setText(known.getText() + MAYBE_BRIEF + ", since its first reading was held up")
+                        .build()
+                : known;
     }
 
     /** An edit of the delay applies to one that is running. */

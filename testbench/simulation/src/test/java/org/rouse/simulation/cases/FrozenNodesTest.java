@@ -47,7 +47,7 @@ class FrozenNodesTest {
                 .device("a/smoke", "sensor", "0")
                 .sample(6_000, "a/smoke", 1, "")
                 .rules(
-                        "rule both; when; rd a/smoke (\"v\", 1); do; hold a/fan (\"v\", 1) for 8s; hold a/pump (\"v\", 1) for 8s; end")
+                        "rule both; may end apart; when; rd a/smoke (\"v\", 1); do; hold a/fan (\"v\", 1) for 8s; hold a/pump (\"v\", 1) for 8s; end")
                 .fault("at: 3s, do: pause, target: coordinator 1, for: 6s");
     }
 
@@ -91,6 +91,22 @@ class FrozenNodesTest {
         assertThat(alarms.join())
                 .as("after %s", faults)
                 .allMatch(text -> text.contains("maybe for less than its delay"));
+    }
+
+    /** It lasts 2.5 s. The reading that begins it lies unread for a second, and the one that ends it comes at once. */
+    @ParameterizedTest
+    @ValueSource(strings = {"gateway " + Stage.CELL, "leader a"})
+    void anExcursionThatBeginsInAStandstillAndOutlastsItsDelayIsRaised(String frozen) {
+        Stage stage = new Stage(folder)
+                .probe("a/t", 100, 0)
+                .sample(10_050, "a/t", 9, "")
+                .sample(12_550, "a/t", 0, "")
+                .alarms("alarm,for,point,above,delay\nwarm,a/t,v,8,2s\n")
+                .fault("at: 10s, do: pause, target: " + frozen + ", for: 1100ms");
+        CompletableFuture<List<String>> alarms = stage.alarmTextsAt(25_000, "limit");
+        stage.playUnjudged(30);
+
+        assertThat(alarms.join()).hasSize(1);
     }
 
     /** Pauses and kills the leader, and pauses the gateway, one every five seconds. */
