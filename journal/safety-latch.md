@@ -45,6 +45,7 @@ A client can know a commit's id only after that commit, so a delayed reset canno
 - **`resets purge` covers the whole template.** Making it mean only the same room's rule was considered. On a shared fan two rooms' rules would then wait for each other's latches for ever.
   `check` warns if one room's reading can reset another's latch, and `resets purge:{lab}` is there for those who want that.
 - **A latch keeps its rule's old name.** The shard of the output does not hear of a rename in another building, and one answer for both cases is easier to predict. The alarm gives the commit to name.
+  That was [changed later](bug-rename-ends-an-exemption.md): a latch now follows the rename.
 - **A rule that gains a `resets` keeps its match.** Otherwise the edit that the upgrade asks for would fire every such rule again, and reset latches for matches that had been served.
 - **A latched unit may not move to another building.** It starts afresh there, which undid the put with no command at all. `SiteEditTest` had that as a feature.
 - **The alarm comes after one aborted attempt.** Raising it at the first obstacle would call a person whenever a rule waits a moment for another's reset.

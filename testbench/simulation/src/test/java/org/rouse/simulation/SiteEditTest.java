@@ -283,6 +283,22 @@ class SiteEditTest {
         shop.apply(renamed("b2/fan"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "b1/door,setting,actuator,number,0,\n", "b1/door,mode,actuator,boolean,false,\n"})
+    void aLatchedPointGoesOrChangesItsKindOnlyAfterItsReset(String rows) {
+        String put = Protos.text(shop.await(shop.send("put b1/door (\"mode\", 20)", Urgency.SAFETY))
+                .getAnswer()
+                .getDecision()
+                .getTxn());
+        shop.pass(5);
+
+        assertThatThrownBy(() -> shop.apply(shop.edited(MODE, rows))).hasMessageContaining("is latched by " + put);
+        shop.apply(shop.edited(RELEASE, ""));
+        shop.apply(shop.files());
+        shop.commit("resets " + put + "; put b1/door (\"mode\", 0)");
+        shop.apply(shop.edited(MODE, rows));
+    }
+
     private void purge() {
         shop.apply(shop.edited(PURGE, HOLD + SETTLE));
         shop.sample("b1/co2", "ppm", 1500);

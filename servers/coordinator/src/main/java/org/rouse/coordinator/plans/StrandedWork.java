@@ -67,6 +67,16 @@ public final class StrandedWork {
                             || after.getPointsList().stream().anyMatch(this::getsAFirstValue);
         }
 
+        /** Whether the device stays, but without this output as it was. */
+        boolean losesOutput(String point) {
+            PointSpec was = actuator(before, point);
+            if (was == null || after == null) {
+                return false;
+            }
+            PointSpec is = actuator(after, point);
+            return is == null || is.getType() != was.getType();
+        }
+
         private boolean getsAFirstValue(PointSpec point) {
             PointSpec was = actuator(before, point.getName());
             return was != null && !was.hasInitial() && point.hasInitial();
@@ -108,18 +118,26 @@ public final class StrandedWork {
         return new TreeSet<>(changes.keySet().stream().map(Names::building).toList());
     }
 
-    /** The devices that would lose any latches, and move. */
+    /** The devices that would lose any latches, and stay in service. */
     public Set<String> devicesWithLatches() {
-        return emigrants.keySet();
+        Set<String> devices = new TreeSet<>(emigrants.keySet());
+        changes.forEach((name, change) -> {
+            if (change.before.getPointsList().stream().anyMatch(point -> change.losesOutput(point.getName()))) {
+                devices.add(name);
+            }
+        });
+        return devices;
     }
 
     /** Null unless the change would undo this latch. */
     public @Nullable String ofLatch(String device, String point, String txn) {
-        return emigrants.containsKey(device)
-                ? point + " of " + device + " is latched by " + txn + ", and would start afresh as "
-                        + emigrants.get(device) + "; reset it first, with: rouse put --resets " + txn + " " + device
-                        + " TUPLE"
-                : null;
+        Change change = changes.get(device);
+        if (!emigrants.containsKey(device) && (change == null || !change.losesOutput(point))) {
+            return null;
+        }
+        return point + " of " + device + " is latched by " + txn + ", and would "
+                + (emigrants.containsKey(device) ? "start afresh as " + emigrants.get(device) : "go or change its kind")
+                + "; reset it first, with: rouse put --resets " + txn + " " + device + " TUPLE";
     }
 
     /** The devices that would lose any events that never expire. */
@@ -223,11 +241,10 @@ public final class StrandedWork {
         if (after == null) {
             return "the device would leave its building's site; to rename it there, give it its hardware_id";
         }
-        PointSpec was = actuator(change.before, hold.getPoint());
-        PointSpec is = actuator(after, hold.getPoint());
-        if (was != null && (is == null || is.getType() != was.getType())) {
+        if (change.losesOutput(hold.getPoint())) {
             return "that point would go or change its kind";
         }
+        PointSpec is = actuator(after, hold.getPoint());
         if (is != null && is.getMomentary() && change.joinsAgain()) {
             return "joining again after this change would end a hold on a momentary point";
         }
