@@ -13,10 +13,12 @@ SITE = {
 }
 
 
-class FormsTest(ClusterCase):
+class FormCase(ClusterCase):
+    site = SITE
+
     def setUp(self):
         super().setUp()
-        self.write_site(SITE)
+        self.write_site(self.site)
         self.issue(1)
         self.start_coordinator(1)
         self.browser = Browser(self.folder)
@@ -27,6 +29,30 @@ class FormsTest(ClusterCase):
         self.browser.type("#token", token + "\n")
         self.browser.await_text("#who", "ann")
 
+    def open_form(self, page, showing, button):
+        def is_open():
+            self.browser.enter(f"button[aria-label^='{button}']")
+            return self.browser.texts("dialog")
+        self.browser.evaluate("location.hash = arguments[0]", page)
+        self.browser.await_text("tbody", showing)
+        until(button, is_open)
+
+    def meanwhile(self, line):
+        self.assertEqual(self.rouse("txn", "--priority", "manual", "--why", "another's", line)["outcome"], "committed")
+
+    def confirm(self, *keys):
+        def newest():
+            return self.browser.evaluate("document.querySelector('.outcome')?.dataset.number")
+        before = newest()
+        self.browser.keys(*keys, "a reason", ENTER)
+        until("an outcome", lambda: newest() != before)
+        return self.browser.await_text(".outcome:first-child", r"(?s)(committed|aborted|refused).*")[0]
+
+    def assert_stopped(self, news, *keys):
+        self.assertRegex(self.confirm(*keys), f"(?s)aborted.*has changed since it was shown.*{news}")
+
+
+class FormsTest(FormCase):
     def test_no_form_erases_a_change_of_a_setting_that_it_has_not_shown(self):
         self.open_form("settings", WEEK, "Change h/visiting")
         self.meanwhile(f'set h/visiting ("hours", "{WEEK}, sat 09:00-12:00")')
@@ -104,25 +130,3 @@ class FormsTest(ClusterCase):
 
     def holds(self):
         return [(hold["owner"], hold["value"]) for hold in self.rouse("holds")["holds"]]
-
-    def open_form(self, page, showing, button):
-        def is_open():
-            self.browser.enter(f"button[aria-label^='{button}']")
-            return self.browser.texts("dialog")
-        self.browser.evaluate("location.hash = arguments[0]", page)
-        self.browser.await_text("tbody", showing)
-        until(button, is_open)
-
-    def meanwhile(self, line):
-        self.assertEqual(self.rouse("txn", "--priority", "manual", "--why", "another's", line)["outcome"], "committed")
-
-    def confirm(self, *keys):
-        def newest():
-            return self.browser.evaluate("document.querySelector('.outcome')?.dataset.number")
-        before = newest()
-        self.browser.keys(*keys, "a reason", ENTER)
-        until("an outcome", lambda: newest() != before)
-        return self.browser.await_text(".outcome:first-child", r"(?s)(committed|aborted|refused).*")[0]
-
-    def assert_stopped(self, news, *keys):
-        self.assertRegex(self.confirm(*keys), f"(?s)aborted.*has changed since it was shown.*{news}")

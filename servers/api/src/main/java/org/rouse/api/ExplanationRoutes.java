@@ -51,6 +51,7 @@ final class ExplanationRoutes {
                     json.writeNumberField("age_ms", item.getAgeMs());
                     JsonWriter.strings(json, "held_by", item.getHeldByList());
                     JsonWriter.strings(json, "holds", item.getHoldsList());
+                    JsonWriter.textOrNull(json, "doubt", item.getDoubt());
                 });
             });
         });
@@ -120,12 +121,12 @@ final class ExplanationRoutes {
     }
 
     void acknowledge(Call call, TokenGrant token) {
-        orderForAlarm(call, token, List.of("building", "id"), (fields, alarm) -> ShardRequest.newBuilder()
+        orderForAlarm(call, token, List.of("building", "id", "shown"), (fields, alarm) -> ShardRequest.newBuilder()
                 .setAcknowledge(alarm));
     }
 
     void shelve(Call call, TokenGrant token) {
-        orderForAlarm(call, token, List.of("building", "id", "for_ms"), (fields, alarm) -> {
+        orderForAlarm(call, token, List.of("building", "id", "for_ms", "shown"), (fields, alarm) -> {
             long forMs = fields.number("for_ms", Long.MAX_VALUE, Long.MAX_VALUE);
             if (forMs > LONGEST_SHELVED.toMillis()) {
                 throw Rejection.invalid(
@@ -137,7 +138,7 @@ final class ExplanationRoutes {
     }
 
     void unshelve(Call call, TokenGrant token) {
-        orderForAlarm(call, token, List.of("building", "id"), (fields, alarm) -> ShardRequest.newBuilder()
+        orderForAlarm(call, token, List.of("building", "id", "shown"), (fields, alarm) -> ShardRequest.newBuilder()
                 .setShelve(Shelve.newBuilder().setAlarm(alarm)));
     }
 
@@ -153,6 +154,9 @@ final class ExplanationRoutes {
             long number = RequestFields.positive(
                     "id", isCondition ? id.substring(AlarmIds.OF_A_CONDITION.length()) : id, Long.MAX_VALUE);
             Acknowledge.Builder by = Acknowledge.newBuilder().setBy(token.name());
+            if (fields.has("shown")) {
+                by.setShown(fields.text("shown"));
+            }
             Acknowledge alarm = (isCondition ? by.setCondition(number) : by.setAlarm(number)).build();
             coordinator.request(
                     fields.text("building"), order.apply(fields, alarm).build(), call.resume(reply -> {

@@ -10,7 +10,7 @@ import org.rouse.tuples.Value;
 
 /** Turns a request to change a setpoint or a schedule into the line that does it. */
 final class SettingOrders {
-    static final List<String> FIELDS = List.of("key", "name", "value", "except", "reset", "shown");
+    static final List<String> FIELDS = List.of("key", "name", "value", "except", "reset", "shown", "shown_exceptions");
 
     private SettingOrders() {}
 

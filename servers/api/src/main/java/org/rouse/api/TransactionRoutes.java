@@ -39,7 +39,7 @@ import org.rouse.rules.TreeScope;
 final class TransactionRoutes {
     private static final List<String> BODY = List.of("key", "lines", "deadline_ms", "priority", "shown");
     private static final List<String> QUERY = List.of("key", "deadline_ms", "priority", "why");
-    private static final int MOST_SHOWN_CHARS = 20_000;
+    private static final int MOST_SHOWN_CHARS = 40_000;
     private static final int PARSED_AT_ONCE_CHARS = 8 << 10;
 
     /** Enough for the most lines on devices, so that no such {@code safety} answer waits for room. */
@@ -145,7 +145,7 @@ final class TransactionRoutes {
     private void passOn(Call call, RequestFields fields, Submit.Builder submit, List<Line> parsed, long receivedNs) {
         TokenGrant token = call.token();
         nameOwner(token, parsed, submit);
-        if (fields.has("shown")) {
+        if (fields.has("shown") || fields.has("shown_exceptions")) {
             submit.setShown(shown(fields, submit.getSetting(), parsed));
         }
         String building = Names.home(parsed);
@@ -203,16 +203,23 @@ final class TransactionRoutes {
         if (setting.isEmpty() && !namesAnOutput) {
             throw Rejection.invalid("shown goes with one hold or release line, which names its device and point");
         }
-        if (fields.text("shown").length() > MOST_SHOWN_CHARS) {
-            throw Rejection.invalid("shown may have at most " + MOST_SHOWN_CHARS + " characters");
+        Shown.Builder shown = stamps(fields, "shown");
+        if (fields.has("shown_exceptions")) {
+            shown.setExceptions(stamps(fields, "shown_exceptions"));
+        }
+        return shown.setExcept(Objects.requireNonNullElse(fields.optionalText("except"), ""))
+                .build();
+    }
+
+    private static Shown.Builder stamps(RequestFields fields, String name) {
+        if (fields.text(name).length() > MOST_SHOWN_CHARS) {
+            throw Rejection.invalid(name + " may have at most " + MOST_SHOWN_CHARS + " characters");
         }
         return Shown.newBuilder()
                 .addAllStamps(Pattern.compile(" ")
-                        .splitAsStream(fields.text("shown"))
+                        .splitAsStream(fields.text(name))
                         .filter(stamp -> !stamp.isEmpty())
-                        .toList())
-                .setExcept(Objects.requireNonNullElse(fields.optionalText("except"), ""))
-                .build();
+                        .toList());
     }
 
     private static void requireSafety(TokenGrant token, String home, List<Line> lines) {

@@ -263,6 +263,7 @@ final class Views {
         json.writeStringField("by", shelving.getBy());
         json.writeStringField("why", shelving.getWhy());
         time(json, "until", shelving.getUntilUs());
+        json.writeStringField("stamp", AlarmIds.stamp(shelving));
     }
 
     static void alarm(JsonGenerator json, Alarm alarm) throws IOException {
@@ -283,6 +284,7 @@ final class Views {
         JsonWriter.textOrNull(json, "escalated_to", alarm.getEscalatedTo());
         JsonWriter.textOrNull(json, "latest_text", alarm.getLatestText());
         time(json, "raised_at", alarm.getRaisedUs());
+        json.writeStringField("stamp", AlarmIds.stamp(alarm));
         if (alarm.hasShelved()) {
             json.writeObjectFieldStart("shelved");
             shelving(json, alarm.getShelved());

@@ -393,7 +393,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [building, id], properties: {building: {type: string}, id: {type: string}, why: {type: string}}}
+            schema: {type: object, required: [building, id], properties: {building: {type: string}, id: {type: string}, shown: {$ref: "#/components/schemas/AlarmShown"}, why: {type: string}}}
       responses:
         "200":
           description: The shard has recorded it.
@@ -410,7 +410,7 @@ paths:
             schema:
               type: object
               required: [building, id, for_ms, why]
-              properties: {building: {type: string}, id: {type: string}, for_ms: {type: integer, format: int64}, why: {type: string}}
+              properties: {building: {type: string}, id: {type: string}, shown: {$ref: "#/components/schemas/AlarmShown"}, for_ms: {type: integer, format: int64}, why: {type: string}}
       responses:
         "200":
           description: The shard has recorded it.
@@ -424,7 +424,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [building, id], properties: {building: {type: string}, id: {type: string}, why: {type: string}}}
+            schema: {type: object, required: [building, id], properties: {building: {type: string}, id: {type: string}, shown: {$ref: "#/components/schemas/AlarmShown"}, why: {type: string}}}
       responses:
         "200":
           description: The shard has recorded it.
@@ -847,6 +847,8 @@ components:
         slower_percent: {type: integer, format: int64, description: How much longer collisions or slow wake calls make the votes of many devices take.}
         radio_version: {type: integer, format: int64, description: The version of the radio protocol in which it was last heard. Zero until it has been.}
         never_joined: {type: boolean, description: No unit has been this device yet.}
+        unobserved: {type: array, description: The points whose values are only the last that were known or commanded., items: {type: string}}
+        ended_holds: {type: array, description: "The timed holds whose time is up, while nothing shows that their outputs have left them.", items: {type: array, items: {}}}
         hardware_id: {type: string, nullable: true, description: "Of its present unit, as in f4:ce:36:00:1a:2b:3c:4d. Null for wired equipment."}
         outputs: {type: array, description: "Each actuator at its hold in force, or else at its tuple.", items: {type: array, items: {}}}
         standing: {type: array, description: Where the actuators of wired equipment were last read to stand. Empty while it does not answer., items: {type: array, items: {}}}
@@ -919,6 +921,7 @@ components:
         dates: {type: string}
         hours: {type: string}
         declared: {type: boolean, description: "It stands in the site's files, so only an edit removes it."}
+        overridden_by: {type: array, description: The dates of up to three newer exceptions that count on some of its days., items: {type: string}}
     SettingChange:
       type: object
       required: [key, name, why]
@@ -929,6 +932,7 @@ components:
         value: {description: 'A number, a week such as "mon-fri 06:30-18:30", or with except a day''s hours or "off".'}
         except: {type: string, description: "The dates of an exception, such as 2027-12-24..2027-12-26."}
         shown: {type: string, description: "The stamps of the rows that it changes, parted by spaces. It commits only while those are so."}
+        shown_exceptions: {type: string, description: "With shown and a new exception: the stamps of all the schedule's. It is not added over any other."}
         reset: {type: boolean, description: "In place of value: takes back every change and exception that is not in the site's files, or with except only that exception."}
     Locks:
       allOf:
@@ -1004,6 +1008,7 @@ components:
         health: {type: string}
         observed: {type: boolean, description: "False while a reading is only the last that was known, and an output only what was last commanded."}
         last_read: {nullable: true, description: "In place of standing, while the equipment is unheard."}
+        ended_hold: {nullable: true, description: "The value of a timed hold whose time is up, while nothing shows that the output has left it."}
         as_of_us: {$ref: "#/components/schemas/TimeUs"}
         pending: {type: integer, description: How many commits its device has yet to confirm.}
         holds: {type: array, description: The most urgent first., items: {$ref: "#/components/schemas/HoldRow"}}
@@ -1358,10 +1363,15 @@ components:
         latest_text: {type: string, nullable: true, description: "What its rule's alarm line last gave in the same match, if that is another text."}
         raised_at: {type: string, format: date-time, nullable: true, description: When its cause last began. One that clears itself has only since.}
         shelved: {$ref: "#/components/schemas/Shelving"}
+        stamp: {type: string, description: "For an acknowledgement's shown."}
+    AlarmShown:
+      type: string
+      description: "To acknowledge, the alarm's stamp. To shelve or unshelve, its shelving's, or an empty text for none. The order is refused if that is no longer so."
     Shelving:
       type: object
       properties:
         id: {type: string, description: That of the alarm which was shelved. It ends the shelving even after that alarm has closed.}
+        stamp: {type: string, description: "For the shown of a shelving or its end."}
         kind: {type: string}
         subject: {type: string}
         by: {type: string}
@@ -1383,6 +1393,7 @@ components:
               tuples: {type: array, items: {type: string}}
               more_tuples: {type: integer, description: How many of the bag's tuples are left out.}
               changed_by: {type: string, nullable: true}
+              doubt: {type: string, nullable: true, description: Why the tuples and the verdict may not be what is so now.}
               age_ms: {type: integer, format: int64}
               held_by: {type: array, items: {type: string}, description: The undecided transactions that have locked tuples in the bag.}
               holds: {type: array, items: {type: string}, description: A sentence for each hold that keeps an output which the line names.}

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.rouse.messages.proto.BatteryRow;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Explanation;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Inspect.View;
 import org.rouse.messages.proto.Inspection;
@@ -91,6 +92,35 @@ class SiteListsTest {
     }
 
     @Test
+    void whySaysThatAReadingIsOldAsSoonAsItsGatewayIsLost() {
+        campus.install("rule high\nwhen\nrd a/co2 (\"v\", > 20)\ndo\nput a/fan (\"v\", 1)\nend");
+        campus.gateway("a").sample("a/co2", 11);
+        campus.pass(500);
+        assertThat(why("high").getItems(0).getDoubt()).isEmpty();
+        campus.gateway("a").holdUpFor(60_000);
+        campus.pass(6_000);
+
+        assertThat(why("high").getFacts(0)).contains("a/co2 may not be so now: no gateway serves its cell");
+        assertThat(why("high").getFactsList()).anyMatch(fact -> fact.endsWith("is not met by what was last known."));
+        assertThat(why("a/co2").getFactsList()).contains("Its health is unreachable.");
+    }
+
+    @Test
+    void theEndOfAHoldIsUnconfirmedIfItCameInAnOutage() {
+        campus.gateway("a").sample("a/fan", 0);
+        campus.submit("hold a/fan (\"v\", 80) for 10s as ann");
+        campus.pass(1_000);
+        campus.gateway("a").holdUpFor(30_000);
+        campus.pass(20_000);
+        assertThat(fan().getEndedHold().getInteger()).isEqualTo(80);
+
+        campus.pass(20_000);
+        campus.gateway("a").sample("a/fan", 0);
+        campus.pass(1_000);
+        assertThat(fan().hasEndedHold()).isFalse();
+    }
+
+    @Test
     void aBatteryIsDueByTheDayOnWhichItWasFittedAndByNoDateThatCannotBeRead() {
         LocalDate today = LocalDate.ofInstant(
                 Instant.ofEpochMilli(inspect(view(View.ZONES)).getNowUs() / 1000), ZoneOffset.UTC);
@@ -126,6 +156,16 @@ class SiteListsTest {
                 .setAllowanceUa(6);
         List.of(points).forEach(point -> device.addPointsBuilder().setName(point));
         return device;
+    }
+
+    private PointStateRow fan() {
+        return inspect(view(View.POINTS).setSearch("a/fan.v")).getPoints(0);
+    }
+
+    private Explanation why(String name) {
+        List<ShardReply> reply = campus.ask("a", ShardRequest.newBuilder().setExplain(name));
+        campus.pass(100);
+        return reply.get(0).getExplanation();
     }
 
     private void install() {

@@ -2,6 +2,7 @@ package org.rouse.client;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,10 @@ public record SettingState(
         declared = Bag.decimals(List.of(declared)).get(0);
     }
 
-    /** Dates that have other hours than their weekdays. */
-    public record Exceptional(String dates, String hours) {}
+    /** Dates that have other hours than their weekdays. {@code overriddenBy} has the dates of newer ones that count on some of them. */
+    public record Exceptional(String dates, String hours, List<String> overriddenBy) {
+        public Exceptional {
+            overriddenBy = Objects.requireNonNullElse(overriddenBy, List.of());
+        }
+    }
 }

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -68,7 +67,7 @@ public final class ScheduleText {
     }
 
     /** The dates of {@code 2027-12-24}, of {@code 12-25} in any year, or of a range of either, such as {@code 12-24..01-01}. */
-    static Predicate<LocalDate> dates(String text) {
+    public static ScheduleDates dates(String text) {
         int dots = text.indexOf("..");
         String from = dots < 0 ? text : text.substring(0, dots);
         String to = dots < 0 ? text : text.substring(dots + 2);
@@ -79,13 +78,9 @@ public final class ScheduleText {
                 if (last.isBefore(first)) {
                     throw wrong(text, "ends before it begins");
                 }
-                return date -> !date.isBefore(first) && !date.isAfter(last);
+                return new ScheduleDates.Once(first, last);
             }
-            MonthDay first = MonthDay.parse("--" + from);
-            MonthDay last = MonthDay.parse("--" + to);
-            Predicate<LocalDate> hasBegun = date -> !MonthDay.from(date).isBefore(first);
-            Predicate<LocalDate> lasts = date -> !MonthDay.from(date).isAfter(last);
-            return last.isBefore(first) ? hasBegun.or(lasts) : hasBegun.and(lasts);
+            return new ScheduleDates.Yearly(MonthDay.parse("--" + from), MonthDay.parse("--" + to));
         } catch (DateTimeException notADate) {
             throw new IllegalArgumentException(
                     Names.quoted(text)

@@ -162,7 +162,7 @@ public record WeeklySchedule(String hours, List<Tuple> exceptions) implements Se
 
     private BitSet minutesOf(LocalDate date, List<Tuple> tuples) {
         return exceptions(tuples).stream()
-                .filter(exception -> ScheduleText.dates(text(exception, 1)).test(date))
+                .filter(exception -> ScheduleText.dates(text(exception, 1)).cover(date))
                 .reduce((older, newer) -> newer)
                 .map(exception -> ScheduleText.day(text(exception, 2)))
                 .orElseGet(() ->

@@ -52,7 +52,7 @@ export function openAlarms(status) {
   return [...alarms.values()].filter(alarm => !alarm.shelved);
 }
 
-/** An acknowledgement has no key. So before it is sent again, this makes sure that it cannot take a raising that nobody has seen. */
+/** An acknowledgement has no key. A leader of 0.4.1 ignores its stamp, so before it is sent again, this looks for a raising that nobody has seen. */
 async function requireUnchanged(alarm) {
   const {alarms: open} = (await get('status')).buildings.find(({name, leader}) => name === alarm.building && leader !== null) ?? {};
   if (!open) {
@@ -73,7 +73,7 @@ async function acknowledge(alarm) {
       if (tries++ > 0) {
         await requireUnchanged(alarm);
       }
-      const answer = await post('alarms/acknowledge', {building, id});
+      const answer = await post('alarms/acknowledge', {building, id, shown: alarm.stamp});
       confirmed.add(key);
       return answer;
     });
@@ -81,17 +81,18 @@ async function acknowledge(alarm) {
   }
 }
 
-const shelve = ({building, id, subject}) => ask({
+/** Only an alarm that is not shelved has this button, so the order names no shelving. */
+const shelve = ({building, id, subject, stamp}) => ask({
   title: `Shelve ${subject}`,
   about: 'This alarm calls nobody until the time is up, even if it closes and opens again.',
   fields: [{name: 'hours', label: 'For', options: SHELF_HOURS, value: '8'}, REASON],
   verb: 'Shelve',
   submit: ({hours, why}, reopen) => order({title: `Shelve ${subject} for ${hours} h`, reopen},
-    (isWanted, orderKey) => post('alarms/shelve', {building, id, for_ms: hours * HOUR_MS, why}, orderKey)),
+    (isWanted, orderKey) => post('alarms/shelve', {building, id, for_ms: hours * HOUR_MS, why, shown: stamp && ''}, orderKey)),
 });
 
-const unshelve = ({building, id, subject}) => order({title: `Unshelve ${subject}`},
-  (isWanted, orderKey) => post('alarms/unshelve', {building, id}, orderKey));
+const unshelve = ({building, id, subject, stamp}) => order({title: `Unshelve ${subject}`},
+  (isWanted, orderKey) => post('alarms/unshelve', {building, id, shown: stamp}, orderKey));
 
 /** An alarm whose subject has no zone belongs to the zones that its text names. */
 function mayAcknowledge(alarm) {
@@ -101,7 +102,7 @@ function mayAcknowledge(alarm) {
 }
 
 const alarmButton = (label, alarm, press, isAllowed = mayOperate(placeOf(alarm))) => alarm.id && isAllowed
-  && button(label, alarm.subject, () => press(alarm), {'data-building': alarm.building, 'data-id': alarm.id});
+  && button(label, alarm.subject, () => press(alarm), {'data-building': alarm.building, 'data-id': alarm.id, ...press !== shelve && {'data-stamp': alarm.stamp ?? ''}});
 const spent = label => tag('button', {'aria-disabled': true}, label);
 
 /** They stay buttons when their alarm has gone, so that the focus stays too and the row keeps its height. */

@@ -6,7 +6,7 @@ const VALUES = new Set(['value', 'base', 'standing', 'declared', 'min', 'mean', 
 /** The coordinator that served the page, under whatever path a proxy has put it. */
 export const HOME = '..';
 let inUse = HOME;
-let isOld = false;
+let release = null;
 
 export class Unanswered extends Error {
   message = 'This coordinator does not answer, so what you see is old.';
@@ -33,7 +33,7 @@ export function useServer(url, status) {
 
 /** Takes the status of the coordinator in use. */
 export function noteRelease({node, coordinators}) {
-  isOld = coordinators.some(({name, release}) => name === node && release === '0.4.0');
+  release = coordinators.find(({name}) => name === node)?.release;
 }
 
 export function signIn(token) {
@@ -50,11 +50,14 @@ export function get(path, query = {}, server = inUse) {
 
 /**
  * Tries that bear one `orderKey` are obeyed once.
- * A coordinator of release 0.4.0 takes no request that has one, or the field `shown`.
+ * A coordinator of release 0.4.0 takes no request that has one, or the field `shown`. One of 0.4.1 takes neither that with
+ * an alarm, nor `shown_exceptions`.
  */
 export function post(path, body, orderKey) {
-  const guards = !isOld && orderKey && {'rouse-order': orderKey};
-  return send(`${inUse}/v1/${path}`, {method: 'POST', body: withLongNumbers(isOld ? {...body, shown: undefined} : body)},
+  const guards = release !== '0.4.0' && orderKey && {'rouse-order': orderKey};
+  const unknown = ['0.4.0', '0.4.1'].includes(release)
+    && {shown_exceptions: undefined, shown: release === '0.4.0' || path.startsWith('alarms/') ? undefined : body.shown};
+  return send(`${inUse}/v1/${path}`, {method: 'POST', body: withLongNumbers({...body, ...unknown})},
     {'rouse-by-hand': 'true', ...guards});
 }
 

@@ -99,7 +99,8 @@ function settingButton(label, setting, {title, about, fields = [], fixed = {}, t
     fields: [...fields, REASON],
     verb: label,
     submit: (values, reopen) => transact(told(values), 'settings',
-      {name, ...fixed, ...values, shown: stamps(changedBy({...fixed, ...values}, setting))}, reopen),
+      {name, ...fixed, ...values, shown: stamps(changedBy({...fixed, ...values}, setting)),
+        shown_exceptions: values.except && setting.stamp ? stamps(setting.exceptions) : undefined}, reopen),
   }));
 }
 
@@ -116,7 +117,7 @@ export function settingButtons(setting) {
     }),
     isSchedule && settingButton('Add exception', setting, {
       title: `Add an exception to ${name}`,
-      about: 'Give a date such as 2027-03-06, a span such as 2027-03-01..2027-03-05, or 12-25 for every year.',
+      about: 'Give a date such as 2027-03-06, a span such as 2027-03-01..2027-03-05, or 12-25 for every year. It overrides older exceptions on those days.',
       fields: [{name: 'except', label: 'Dates'}, {name: 'value', label: 'Hours (such as 08:00-13:00, or off)', value: 'off'}],
       told: ({except, value}) => `Set ${name} to ${value} on ${except}`,
     }),

@@ -3,6 +3,7 @@ import {badge, link, searchLink, tag} from './dom.js';
 import {ago, between, clock, count, percent, tuple} from './format.js';
 import {list} from './list.js';
 import {noCells} from './person.js';
+import {doubt} from './points.js';
 import {pastDecisions} from './recalled.js';
 import {cause} from './timeline.js';
 
@@ -64,13 +65,17 @@ export const rules = list({
 });
 
 const owner = hold => hold.owner ?? 'no owner';
-const inForce = (device, base) => device.outputs.find(output => output[0] === base[0]) ?? base;
 
-/** Wired equipment is shown as it was read, and beside that its command if the two differ. */
+/** Wired equipment is shown as it was read, and beside that its command if the two differ. A value that nobody vouches for is marked. */
 function stands(device, base) {
-  const commanded = tuple(inForce(device, base));
-  const read = device.standing?.find(output => output[0] === base[0]);
-  return !read || tuple(read) === commanded ? commanded : `${tuple(read)} but commanded ${commanded}`;
+  const [output, read, ended] = [device.outputs, device.standing, device.ended_holds].map(all => all?.find(([point]) => point === base[0]));
+  const commanded = tuple(output ?? base);
+  if (read) {
+    return tuple(read) === commanded ? commanded : `${tuple(read)} but commanded ${commanded}`;
+  }
+  const observed = !device.unobserved?.includes(base[0]);
+  const mark = doubt({role: output && 'actuator', pending: device.pending, observed, ended_hold: ended?.[1]});
+  return mark ? `${commanded} [${mark}]` : commanded;
 }
 
 export const devices = list({
@@ -82,7 +87,7 @@ export const devices = list({
     ['Device', row => link('why', row.name)],
     ['Cell', row => searchLink('cells', row.cell, row.cell)],
     ['Health', row => [badge(row.health), row.locks > 0 && badge('locked'), row.pending > 0 && badge('pending')]],
-    ['Stands at', row => row.tuples.map(base => stands(row, base)).join(' '), 'code'],
+    ['Values', row => row.tuples.map(base => stands(row, base)).join(' '), 'code'],
     ['Held by', row => row.holds.filter(hold => hold.in_force).map(hold => [searchLink('holds', row.name, owner(hold)), ' '])],
     ['Last report', row => ago(row.sampled_us, nowUs), 'number'],
   ],

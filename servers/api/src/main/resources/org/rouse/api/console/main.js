@@ -14,7 +14,7 @@ import {dropOutcomes} from './outcomes.js';
 import {forget, goToProvider, hasProvider, learnWhoIsSignedIn, me, returnFromProvider, signOut} from './person.js';
 import {point} from './point.js';
 import {points} from './points.js';
-import {wasSeen, watchingButtons} from './presses.js';
+import {isStrayTap, wasSeen, watchingButtons} from './presses.js';
 import {settings} from './settings.js';
 import {timeline} from './timeline.js';
 import {batteries, links} from './upkeep.js';
@@ -26,6 +26,7 @@ const REFRESH_MS = 1000;
 const LATE_MS = 3000;
 const TYPING_MS = 120;
 const TROUBLE_STAYS_MS = 6000;
+const UNSEEN_BUTTON = 'The page changed as you pressed, so nothing was done.';
 const CUT_OFF = 'This coordinator is cut off from the others or removed, so it cannot tell what is happening.';
 
 const the = selector => document.querySelector(selector);
@@ -194,9 +195,16 @@ async function attempt(work) {
   refreshIn(0);
 }
 
+addEventListener('click', event => {
+  if (isStrayTap(event)) {
+    event.preventDefault();
+    event.stopPropagation();
+    say(UNSEEN_BUTTON, TROUBLE_STAYS_MS);
+  }
+}, {capture: true});
 the('#page').addEventListener('click', ({target}) => {
   if (target.press && !wasSeen(target)) {
-    say('The page changed as you pressed, so nothing was done.', TROUBLE_STAYS_MS);
+    say(UNSEEN_BUTTON, TROUBLE_STAYS_MS);
   } else if (target.press) {
     troubleStaysUntilMs = 0;
     target.press();

@@ -12,6 +12,8 @@ const RETRY_EVERY_MS = 500;
 const KEY_LASTS_MS = 9 * 60_000;
 const FOLLOW_EVERY_MS = {pending: 400, overdue: 5000};
 const UNKNOWN = 'It may or may not have been done.';
+/** Such a form is not offered again, since it would still show what is no longer so. */
+const OUT_OF_DATE = 'it has changed since it was shown';
 
 const tray = document.querySelector('#outcomes');
 /** The newest first. One that is fine makes way for the next, and one whose answer is awaited cannot be closed. */
@@ -72,7 +74,7 @@ async function insist(entry, attempt, {again, edit}) {
         if (entry.isInDoubt && !entry.onlyReads) {
           show(entry, ['unknown'], `${UNKNOWN} An earlier try had no answer, and now: ${failure.message}`);
         } else {
-          show(entry, ['refused'], failure.message, {offer: edit});
+          show(entry, ['refused'], failure.message, {offer: failure.message?.startsWith(OUT_OF_DATE) ? null : edit});
         }
         return null;
       }
@@ -88,8 +90,6 @@ async function insist(entry, attempt, {again, edit}) {
   return null;
 }
 
-/** Such a form is not offered again, since it would still show what is no longer so. */
-const OUT_OF_DATE = 'it has changed since it was shown';
 const editing = (entry, reopen) => reopen && {label: 'Edit', take: () => { close(entry); reopen(); }};
 
 /** Asks before the same lines are sent again with the names of the latches that stopped them. */

@@ -24,8 +24,17 @@ const pathTo = name => name ? name.split('/').map((part, index, parts) => parts.
 export const crumbs = name => tag('nav', {class: 'crumbs', 'aria-label': 'Path'},
   tag('a', {href: '#points'}, 'All buildings'), pathTo(name).map(zone => [' / ', link('points', zone, lastPart(zone))]));
 
+/** Why nobody vouches for a value that was not read from wired equipment, if that is so. */
+export function doubt({role, pending, observed, ended_hold: endedHold = null, unit}) {
+  if (role === 'actuator' && pending > 0) {
+    return 'commanded, not confirmed';
+  }
+  return endedHold !== null ? `expected after a hold at ${plain(endedHold, unit)}, not confirmed` : !observed && 'last known';
+}
+
 /** Wired equipment is shown as it was read. A value that nobody vouches for is marked. */
-export function reading({value, standing, last_read: lastRead = null, unit, observed, role, pending}) {
+export function reading(row) {
+  const {value, standing, last_read: lastRead = null, unit, role} = row;
   if (lastRead !== null) {
     const differs = value !== null && plain(lastRead) !== plain(value);
     return [plain(lastRead, unit), note('last known', differs && `, but commanded ${plain(value, unit)}`)];
@@ -36,8 +45,7 @@ export function reading({value, standing, last_read: lastRead = null, unit, obse
   if (value === null) {
     return tag('span', {class: 'note'}, {sensor: 'no reading', actuator: 'no command'}[role] ?? role);
   }
-  const doubt = role === 'actuator' && pending > 0 ? 'commanded, not confirmed' : 'last known';
-  return observed || standing !== null ? tag('b', {}, plain(value, unit)) : [plain(value, unit), note(doubt)];
+  return standing === null && doubt(row) ? [plain(value, unit), note(doubt(row))] : tag('b', {}, plain(value, unit));
 }
 
 export const age = ({as_of_us: asOfUs}, nowUs) =>

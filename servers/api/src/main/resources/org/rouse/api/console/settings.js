@@ -4,7 +4,9 @@ import {plain} from './format.js';
 import {list} from './list.js';
 
 const exception = setting => one => tag('div', {class: 'exception'},
-  `except ${one.dates}: ${one.hours} `, one.declared ? '(in the site\'s files)' : removeExceptionButton(setting, one));
+  `except ${one.dates}: ${one.hours} `,
+  one.overridden_by?.length > 0 && [badge('overridden'), ` on ${one.overridden_by.join(', ')} `],
+  one.declared ? '(in the site\'s files)' : removeExceptionButton(setting, one));
 
 export const settingColumns = [
   ['Setting', row => searchLink('audit', row.name, row.name)],

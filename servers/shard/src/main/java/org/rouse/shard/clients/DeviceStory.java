@@ -27,13 +27,17 @@ final class DeviceStory {
                 + (state.incarnation() == 0
                         ? "has never joined."
                         : "last reported " + seconds(context.steadyUs() - state.sampledUs()) + " ago."));
-        Fitness fitness = HealthFacts.shown(context.state(), device.getName());
+        Fitness fitness =
+                HealthFacts.toAPerson(context.state(), device, HealthFacts.shown(context.state(), device.getName()));
         if (fitness != null) {
             facts.add("Its health is " + fitness + ".");
         }
         HoldRows.of(context, device.getName())
                 .forEach(hold -> facts.add(held(hold, context.loop().wallUs())
                         + (hold.getInForce() ? ", whatever its bag shows." : ", below another hold.")));
+        HoldRows.endedUnseen(context, device)
+                .forEach(held -> facts.add(
+                        "The time of its hold at " + Protos.tuple(held) + " is up, but it has not confirmed the end."));
         LatchRows.of(context, device.getName())
                 .forEach(latch -> facts.add(Tuple.point(latch.getPoint(), Protos.value(latch.getValue()))
                         + (latch.getOwed() ? " is going to be latched by " : " is latched by ")

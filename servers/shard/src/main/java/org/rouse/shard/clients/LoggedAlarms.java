@@ -21,6 +21,7 @@ import org.rouse.messages.proto.Shelving;
 import org.rouse.rules.Limits;
 import org.rouse.shard.firing.Watermarks;
 import org.rouse.shard.home.LatchWaits;
+import org.rouse.shard.inspect.Stamps;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.AlarmsChanged;
 import org.rouse.shard.proto.Fact;
@@ -178,7 +179,12 @@ final class LoggedAlarms {
                     .build();
         }
         if (!alarm.hasAcknowledged()) {
-            Acknowledge.Builder order = request.toBuilder().clearWhy();
+            if (request.hasShown() && !request.getShown().equals(AlarmIds.stamp(alarm))) {
+                return refusal.setMistake(
+                                Stamps.CHANGED + "it has been raised again. Look at it, and acknowledge it anew")
+                        .build();
+            }
+            Acknowledge.Builder order = request.toBuilder().clearWhy().clearShown();
             context.log()
                     .record(Fact.newBuilder()
                             .setAcknowledged(

@@ -12,6 +12,7 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.Shelve;
 import org.rouse.messages.proto.Shelving;
 import org.rouse.rules.Durations;
+import org.rouse.shard.inspect.Stamps;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.AlarmsChanged;
 import org.rouse.shard.proto.Fact;
@@ -46,6 +47,11 @@ final class ShelveOrders {
                             "no alarm " + id + " is open or shelved in " + context.building() + "; it may have cleared")
                     .build();
         }
+        if (asker.hasShown()
+                && !asker.getShown().equals(AlarmIds.stamp(known))
+                && (known != null || order.getForMs() > 0)) {
+            return refusal.setMistake(Stamps.CHANGED + standing(known, context)).build();
+        }
         if (order.getForMs() == 0) {
             if (known != null) {
                 end(context, known, asker);
@@ -79,6 +85,14 @@ final class ShelveOrders {
                 "shelve",
                 ", for " + Durations.print(Duration.ofMillis(order.getForMs())));
         return null;
+    }
+
+    private static String standing(@Nullable Shelving shelving, LeaderContext context) {
+        if (shelving == null) {
+            return "it is no longer shelved";
+        }
+        Duration left = Duration.ofSeconds(Math.max(1, (shelving.getUntilSteadyUs() - context.steadyUs()) / 1_000_000));
+        return shelving.getBy() + " has shelved it for another " + Durations.print(left);
     }
 
     /** A shelving from before an upgrade comes to cover only the alarm that was chosen. */

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
@@ -16,6 +17,7 @@ import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Priority;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Holding;
+import org.rouse.shard.recording.PointValues;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.DeviceState;
 
@@ -53,6 +55,28 @@ public final class HoldRows {
             }
         }
         return rows;
+    }
+
+    /**
+     * The outputs of holds that were in force until their time was up, where nothing shows that they have ended. A device reports the end
+     * of a long hold. A brief one's is taken on trust while the device is observed.
+     */
+    public static List<TupleData> endedUnseen(LeaderContext context, DeviceSpec spec) {
+        DeviceState device = context.state().device(spec.getName());
+        long nowUs = context.steadyUs();
+        List<TupleData> ended = new ArrayList<>();
+        Set<String> points = new HashSet<>();
+        for (Holding hold : device.holds().stream().sorted(MOST_URGENT_FIRST).toList()) {
+            boolean stands = device.keeps(hold, nowUs);
+            boolean mayStand = stands
+                    || !ActuatorHolds.isBrief(hold)
+                    || (Math.max(device.heardUs(), device.sampledUs()) < ActuatorHolds.endsUs(hold, nowUs)
+                            && PointValues.unobserved(context.state(), spec).contains(ActuatorHolds.point(hold)));
+            if (mayStand && points.add(ActuatorHolds.point(hold)) && !stands) {
+                ended.add(hold.getOp().getEntry().getTuple());
+            }
+        }
+        return ended;
     }
 
     /** Those that commits have yet to make after {@code then}. */

@@ -41,6 +41,7 @@ import org.rouse.shard.participant.TimedParts;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.StagedPart;
+import org.rouse.shard.recording.PointValues;
 import org.rouse.shard.state.ActuatorPositions;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
@@ -171,6 +172,8 @@ public final class Inspector {
                 .setPending(state.pending().size())
                 .addAllOutputs(HoldRows.outputs(context, name, holds))
                 .addAllHolds(holds)
+                .addAllUnobserved(PointValues.unobserved(context.state(), device))
+                .addAllEndedHolds(HoldRows.endedUnseen(context, device))
                 .addAllStanding(ActuatorPositions.of(context.state(), device))
                 .setRadioVersion(cells.radioVersion(device))
                 .setHops(cells.path(device).getHops())

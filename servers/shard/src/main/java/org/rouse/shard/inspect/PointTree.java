@@ -119,6 +119,9 @@ final class PointTree {
         ActuatorPositions.of(context.state(), device).stream()
                 .filter(read -> read.getFields(0).getText().equals(point.getName()))
                 .forEach(read -> row.setStanding(read.getFields(1)));
+        HoldRows.endedUnseen(context, device).stream()
+                .filter(held -> held.getFields(0).getText().equals(point.getName()))
+                .forEach(held -> row.setEndedHold(held.getFields(1)));
         if (!row.hasStanding()) {
             state.leased().getOutputsList().stream()
                     .filter(output -> output.hasSeen() && output.getPoint().equals(point.getName()))

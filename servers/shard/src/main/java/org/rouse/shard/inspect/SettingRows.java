@@ -11,6 +11,8 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.SettingRow;
 import org.rouse.messages.proto.SettingRowOrBuilder;
+import org.rouse.rules.ScheduleDates;
+import org.rouse.rules.ScheduleText;
 import org.rouse.rules.Setpoint;
 import org.rouse.rules.Setting;
 import org.rouse.rules.WeeklySchedule;
@@ -22,6 +24,8 @@ import org.rouse.tuples.Value;
 
 /** Lists a building's setpoints and schedules. */
 final class SettingRows {
+    private static final int MOST_OVERRIDING = 3;
+
     private SettingRows() {}
 
     static Stream<SettingRow> page(LeaderContext context, Inspect request, WordFilter search) {
@@ -68,7 +72,22 @@ final class SettingRows {
                     .setStamp(Stamps.of(exception))
                     .setDates(((Value.Text) exception.get(1)).text())
                     .setHours(((Value.Text) exception.get(2)).text()));
+            noteOverlaps(row.getExceptionsBuilderList());
         }
         return row.setStamp(Stamps.of(standing(row), row.getUnit())).build();
+    }
+
+    private static void noteOverlaps(List<SettingRow.Exceptional.Builder> oldestFirst) {
+        List<ScheduleDates> dates = oldestFirst.stream()
+                .map(exception -> ScheduleText.dates(exception.getDates()))
+                .toList();
+        for (int older = 0; older < dates.size(); older++) {
+            SettingRow.Exceptional.Builder row = oldestFirst.get(older);
+            for (int newer = dates.size() - 1; newer > older && row.getOverriddenByCount() < MOST_OVERRIDING; newer--) {
+                if (dates.get(older).overlap(dates.get(newer))) {
+                    row.addOverriddenBy(oldestFirst.get(newer).getDates());
+                }
+            }
+        }
     }
 }

@@ -9,9 +9,12 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.SettingRow;
+import org.rouse.messages.proto.Shown;
 import org.rouse.messages.proto.Submit;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
+import org.rouse.rules.ScheduleDates;
+import org.rouse.rules.ScheduleText;
 import org.rouse.rules.Setting;
 import org.rouse.rules.TreeScope;
 import org.rouse.shard.leading.LeaderContext;
@@ -21,7 +24,7 @@ import org.rouse.tuples.Value;
 /** The stamps of listed rows, by which a request says what its sender was shown. */
 public final class Stamps {
     /** The console knows the outcome by these words. */
-    private static final String CHANGED = "it has changed since it was shown: ";
+    public static final String CHANGED = "it has changed since it was shown: ";
 
     private static final int MOST_NAMED = 5;
     private static final Set<String> ABOVE_ORDINARY_RULES = Set.of("manual", "safety");
@@ -36,7 +39,7 @@ public final class Stamps {
     public static @Nullable String objection(LeaderContext context, Submit submit, Line last) {
         Map<String, String> rows = last instanceof Line.Put put && put.claims()
                 ? holds(context, put, Protos.word(submit.getUrgency()))
-                : setting(context, submit.getSetting(), submit.getShown().getExcept(), last.is(Line.Verb.DROP));
+                : setting(context, submit.getSetting(), submit.getShown(), last.is(Line.Verb.DROP));
         Set<String> shown = Set.copyOf(submit.getShown().getStampsList());
         if (rows.keySet().equals(shown)) {
             return null;
@@ -67,8 +70,12 @@ public final class Stamps {
         return rows;
     }
 
-    /** In words, by stamp: the exceptions for some dates; or the number or the week, and with a reset the exceptions too. */
-    private static Map<String, String> setting(LeaderContext context, String name, String dates, boolean resets) {
+    /**
+     * In words, by stamp: the exceptions for some dates, and the unseen ones that a new one would override; or the number or the week,
+     * and with a reset the exceptions too.
+     */
+    private static Map<String, String> setting(LeaderContext context, String name, Shown shown, boolean resets) {
+        String dates = shown.getExcept();
         Map<String, String> rows = new LinkedHashMap<>();
         if (!(context.plan().derivations().get(name) instanceof Setting)) {
             return rows;
@@ -77,13 +84,28 @@ public final class Stamps {
         if (dates.isEmpty()) {
             rows.put(row.getStamp(), "it is now " + SettingRows.standing(row));
         }
+        ScheduleDates added = shown.hasExceptions() && !resets ? readable(dates) : null;
+        Set<String> seen = Set.copyOf(shown.getExceptions().getStampsList());
         for (SettingRow.Exceptional exception : row.getExceptionsList()) {
-            if (dates.isEmpty() ? resets && !exception.getDeclared() : dates.equals(exception.getDates())) {
+            boolean isNamed = dates.isEmpty() ? resets && !exception.getDeclared() : dates.equals(exception.getDates());
+            if (isNamed
+                    || (added != null
+                            && !seen.contains(exception.getStamp())
+                            && added.overlap(ScheduleText.dates(exception.getDates())))) {
                 rows.put(
                         exception.getStamp(),
                         "it now has the exception " + exception.getDates() + ": " + exception.getHours());
             }
         }
         return rows;
+    }
+
+    /** Null for a text that is no dates, which the schedule itself refuses. */
+    private static @Nullable ScheduleDates readable(String dates) {
+        try {
+            return ScheduleText.dates(dates);
+        } catch (IllegalArgumentException wrong) {
+            return null;
+        }
     }
 }

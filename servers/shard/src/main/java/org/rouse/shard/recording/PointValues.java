@@ -57,6 +57,14 @@ public final class PointValues {
         return sight(state, device).shows(role == null ? TrendSample.Role.SENSOR : role);
     }
 
+    /** The names of the device's points that are not. */
+    public static List<String> unobserved(ShardState state, DeviceSpec device) {
+        return device.getPointsList().stream()
+                .filter(point -> !isObserved(state, device, point))
+                .map(PointSpec::getName)
+                .toList();
+    }
+
     private static DeviceVisibility sight(ShardState state, DeviceSpec device) {
         return state.notes().outage(device.getCell()) != null
                 ? DeviceVisibility.NOTHING

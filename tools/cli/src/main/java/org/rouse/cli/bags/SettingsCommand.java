@@ -69,7 +69,14 @@ public final class SettingsCommand implements Callable<Integer> {
                 requireNonNullElse(setting.hours(), text(setting.min()) + " to " + text(setting.max())),
                 text(setting.declared()));
         setting.exceptions()
-                .forEach(exception -> rows.add("", "", "except " + exception.dates() + " " + exception.hours(), ""));
+                .forEach(exception -> rows.add(
+                        "",
+                        "",
+                        "except " + exception.dates() + " " + exception.hours()
+                                + (exception.overriddenBy().isEmpty()
+                                        ? ""
+                                        : " (overridden on " + String.join(", ", exception.overriddenBy()) + ")"),
+                        ""));
     }
 
     private static String text(@Nullable Object value) {

@@ -74,10 +74,16 @@ public final class PointsCommand implements Callable<Integer> {
             return text(point.lastRead(), point.unit()) + " (last known)"
                     + (known.isEmpty() || point.lastRead().equals(point.value()) ? "" : ", but commanded " + known);
         }
-        boolean mayNotHaveArrived = point.role().equals("actuator") && point.pending() > 0 && point.standing() == null;
-        return point.observed() || known.isEmpty()
-                ? known
-                : known + (mayNotHaveArrived ? " (commanded, not confirmed)" : " (last known)");
+        if (known.isEmpty()) {
+            return known;
+        }
+        if (point.standing() == null && point.role().equals("actuator") && point.pending() > 0) {
+            return known + " (commanded, not confirmed)";
+        }
+        if (point.standing() == null && point.endedHold() != null) {
+            return known + " (expected after a hold at " + text(point.endedHold(), point.unit()) + ", not confirmed)";
+        }
+        return point.observed() ? known : known + " (last known)";
     }
 
     private static String text(@Nullable Object value, @Nullable String unit) {

@@ -37,7 +37,8 @@ public final class WhyCommand implements Callable<Integer> {
                     Objects.requireNonNullElse(item.verdict(), ""),
                     String.join(" ", item.tuples())
                             + (item.moreTuples() == 0 ? "" : " and " + item.moreTuples() + " more")
-                            + item.holds().stream().map(hold -> ", but " + hold).collect(Collectors.joining()),
+                            + item.holds().stream().map(hold -> ", but " + hold).collect(Collectors.joining())
+                            + (item.doubt() == null ? "" : " (in doubt)"),
                     item.changedBy() == null ? "" : item.ageMs() / 1000 + " s ago by " + item.changedBy(),
                     String.join(" ", item.heldBy()));
         }
