@@ -30,6 +30,7 @@ class SeenTest(FormCase):
         self.assertRegex(self.browser.await_text(".outcome", "(?s)(done|refused).*")[0], "(?s)refused.*raised again")
         self.assertFalse(self.alarm()["acknowledged"])
 
+        self.browser.evaluate("void (delete document.hidden, document.dispatchEvent(new Event('visibilitychange')))")
         self.browser.await_text("td.times", "2")
         until("an acknowledgement", lambda: self.browser.enter("button[aria-label='Acknowledge call']") or self.alarm()["acknowledged"])
 

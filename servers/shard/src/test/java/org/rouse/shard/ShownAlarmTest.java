@@ -22,7 +22,7 @@ class ShownAlarmTest extends RuleAlarmFixture {
     void aNewCauseIsNotAcknowledgedUnseen() {
         String seen = AlarmIds.stamp(alarm());
         sample(5);
-        sample(12);
+        sample(11);
 
         assertThat(acknowledgeAs(seen).getMistake()).contains("raised again");
         assertThat(alarm().hasAcknowledged()).isFalse();

@@ -110,6 +110,7 @@ class SiteListsTest {
         campus.gateway("a").sample("a/fan", 0);
         campus.submit("hold a/fan (\"v\", 80) for 10s as ann");
         campus.pass(1_000);
+        assertThat(fan().getValue().getInteger()).isEqualTo(80);
         campus.gateway("a").holdUpFor(30_000);
         campus.pass(20_000);
         assertThat(fan().getEndedHold().getInteger()).isEqualTo(80);
