@@ -108,7 +108,7 @@ class SiteListsTest {
     @Test
     void theEndOfAHoldIsUnconfirmedIfItCameInAnOutage() {
         campus.gateway("a").sample("a/fan", 0);
-        campus.submit("hold a/fan (\"v\", 80) for 10s as ann");
+        campus.submit("hold a/fan (\"v\", 80) for 10s");
         campus.pass(1_000);
         assertThat(fan().getValue().getInteger()).isEqualTo(80);
         campus.gateway("a").holdUpFor(30_000);
