@@ -273,6 +273,8 @@ final class RecoveryFacts {
 
     private static void load(ShardState state, String name, BuildingImage.Device image, long steadyUs) {
         DeviceState device = state.device(name);
+        // A backup does not say which join a later incarnation was given to.
+        device.marked &= device.incarnation >= image.getIncarnation();
         device.incarnation = Math.max(device.incarnation, image.getIncarnation());
         device.expiries.clear();
         device.mayDiffer = state.factVersion >= 4;
