@@ -175,6 +175,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [The last hunt before 0.4.1](last-hunt-before-0.4.1.md)
 - [Four excuses that could hide a wrong answer](four-excuses-removed.md)
 - [Is the check of latches as strict as the old one?](latch-check-confirmed.md)
+- [Are the tests that 0.5.0 changed as strict as before?](changed-tests-reviewed.md)
 - [Two checks for what a leader keeps to itself](two-checks-of-the-shard.md)
 
 ### Measuring

@@ -26,11 +26,13 @@ A blank device can no longer verify the frames meant for its last life, which hu
 - Two recorded frames of a higher incarnation still look like a device that is ahead of its log, which stops that device with an alarm. Someone with a radio can jam it anyway.
 - While a mark is not logged, a forger's chance for a frame is up to four times 2^-32.
 
+A backup can be newer than the log that it is restored into, and does not say which join its incarnation was given to. That incarnation was at first tied to the logged join's mark, so the device went unheard until the building resumed. A restore that raises an incarnation now clears the flag.
+
 Protocol 3 is no longer served. With it went the shard's dropping of holds that such firmware would have begun late.
 
 **Two tests that its timing moved.** Five more bytes of flash at a join shift every simulated run.
 
-- `RadioFiguresTest` demanded that 4 of 8 seeds serve a 10 s alarm with no wake-up receivers, and got 3. Over 48 seeds, 24 were served without marks and 26 with them, so the test was a coin toss. It now demands 18 of 48. A build that serves 30% passes that 16% of the time, where it passed the old test 19% of the time. The rate of a half is [a known issue](bug-windows-are-missed-in-a-busy-cell.md).
+- `RadioFiguresTest` demanded that 4 of 8 seeds serve a 10 s alarm with no wake-up receivers, and got 3. Over 48 seeds, 24 were served without marks and 26 with them, so the test was a coin toss. It now demands 22 of 48. A build that serves 45% or less passes that no more often than it passed the old test. The first try, 18, was [weaker](changed-tests-reviewed.md). The rate of a half is [a known issue](bug-windows-are-missed-in-a-busy-cell.md).
 - `DisabledThroughEditsTest`'s order during a rename looked at a fan that a client's transaction also commanded, so it measured who won that race. It now begins a new match after the rename, and demands a firing exactly if the order was refused.
 
 **Tests.** `LifeTest` plays recordings of one life against another, both ways. `JoinHandshakeTest.aReportOfAnotherLifeWithTheSameIncarnationIsNotLogged` does so through a gateway, and `MarkedLifeTest` carries the flag through a failover. They replace an expected failure in `LostLogTest`, which demanded that two blank clusters give different incarnations. That is neither possible nor needed. `test_upgrade` runs the firmware of 0.4.1 against the new gateway, and updates it in place.

@@ -211,6 +211,31 @@ class UpgradeTest(ClusterCase):
         self.assertNotIn("restore", devices.text())
         self.assertTrue(list(self.folder.glob("data/**/epochs")))
 
+    @unittest.skipUnless(THIRD_RELEASE, "set ROUSE_0_3_0 to the launcher of a build of 0.3.0")
+    def test_the_disks_of_the_third_release_open_after_every_node_was_stopped(self):
+        self.launcher = THIRD_RELEASE
+        self.write_site(SITE)
+        self.issue(3)
+        old = self.start_coordinators()
+        self.rouse("apply", "site")
+        gateway = self.start_gateway("b1/gw")
+        self.rouse("put", "b1/admitted", "(1)")
+        for process in gateway, *old.values():
+            kill(process)
+
+        self.launcher = ROUSE
+        self.start_coordinators()
+        until("the version to rise", lambda: self.rouse("status")["cluster_version"] > 5)
+        self.start_gateway("b1/gw")
+        cell = self.start_devices()
+        self.await_joined(6)
+        type_in(cell, "b1/door badge 2")
+        cell.printed(r'b2/lamp act \("level", 2\)')
+
+        self.assertEqual(self.tuples("b1/admitted"), [[1], [2]])
+        until("the whole audit", lambda: self.run_rouse("audit").returncode == 0)
+        self.assertEqual([record["action"]["subject"] for record in self.rouse("audit", "apply")["records"]], ["site version 1"])
+
     @unittest.skipUnless(SECOND_RELEASE, "set ROUSE_0_2_0 to the launcher of a build of 0.2.0")
     def test_nodes_of_the_second_release_are_refused_until_all_are_upgraded(self):
         self.launcher = SECOND_RELEASE

@@ -25,7 +25,7 @@ rooms = ["r3", "r4"] if CONTROL else ["r2", "r1"]
 lab.write(site(rooms))
 said = lab.run("apply", "site")
 is_answered = lab.code == 0 if CONTROL else lab.code != 0 and "--fire-again" in said
-is_quiet = not within(5, lambda: len(logs()) > 2)
+is_quiet = not within(10, lambda: len(logs()) > 2)
 if is_answered and not CONTROL:
     lab.must("apply", "site", "--fire-again")
     until("the firings that were accepted", lambda: len(logs()) == 4)

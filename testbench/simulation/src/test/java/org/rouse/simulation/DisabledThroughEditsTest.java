@@ -118,6 +118,9 @@ class DisabledThroughEditsTest {
         busy.delayMessagesBetweenShards(0);
         busy.await(renamed);
         busy.pass(20);
+        if (accepted) {
+            assertThat(busy.tuples("b1/b/fan")).as("during the rename").containsExactly("(\"speed\", 0)");
+        }
         busy.commit("put b1/b/fan (\"speed\", 0)");
         busy.sample("b1/a/co2", "ppm", Value.of(100));
         busy.sample("b1/a/co2", "ppm", Value.of(1500));

@@ -143,7 +143,7 @@ class RadioFiguresTest {
                 .filter(report -> report.at("/wait_ms_by_rule/smoke/max").isNumber())
                 .count();
 
-        assertThat(served).isGreaterThanOrEqualTo(18);
+        assertThat(served).isGreaterThanOrEqualTo(22);
     }
 
     private static void assertAtMost(JsonNode report, String figure, double most) {

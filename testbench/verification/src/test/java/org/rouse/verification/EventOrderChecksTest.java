@@ -39,6 +39,21 @@ class EventOrderChecksTest {
         story.breaks(Check.ONE_RESULT, "without a reason");
     }
 
+    @Test
+    void anOlderStartDoesNotSupersedeTheStop() {
+        fires(3_000, "start", start);
+        story.txn(3_001).rule("stop").abort("superseded");
+        story.breaks(Check.ONE_RESULT, "without a reason");
+    }
+
+    @Test
+    void aStopSupersedesNoStartThatWasServedBeforeIt() {
+        fires(3_000, "start", start);
+        fires(4_000, "stop", stop);
+        story.txn(4_001).rule("start").abort("superseded");
+        story.breaks(Check.ONE_RESULT, "without a reason");
+    }
+
     private void fires(double ms, String rule, Entry event) {
         story.txn(ms)
                 .rule(rule)

@@ -1,7 +1,13 @@
 package org.rouse.verification.checks;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.rouse.record.Attempt;
+import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
 import org.rouse.rules.Rule;
@@ -26,14 +32,32 @@ final class EventsInOrder {
         Rule other = history.rule(commit.attempt().rule());
         return commit.attempt().rule() != null
                 && (other == null || (!other.equals(rule) && other.priority() == rule.priority()))
-                && events(history, commit).anyMatch(event -> rule.when().stream()
-                        .anyMatch(line -> event.bag().equals(line.bag())))
+                && events(history, commit).anyMatch(event -> passesOver(history, event, rule))
                 && commit.attempt().ops().stream()
                         .filter(op ->
                                 op.verb() != RecordedOp.Verb.GET && op.writes() && history.device(op.bag()) != null)
                         .anyMatch(op -> rule.lines().stream()
                                 .anyMatch(line ->
                                         line instanceof Line.Put && op.bag().equals(line.bag())));
+    }
+
+    /** Whether its device had published an earlier event that fits the rule, and that the rule never took. */
+    private static boolean passesOver(History history, RecordedOp event, Rule rule) {
+        DeviceHistory device = requireNonNull(history.device(event.bag()));
+        Set<Long> served = history.firings(rule).stream()
+                .flatMap(commit -> events(history, commit))
+                .filter(taken -> taken.bag().equals(event.bag()))
+                .map(RecordedOp::id)
+                .collect(toSet());
+        return device.lines().stream()
+                .filter(line -> line.event() == DeviceLine.Event.PUBLISH)
+                .takeWhile(line -> line.id() != event.id())
+                .filter(older -> !served.contains(older.id()))
+                .anyMatch(older -> rule.when().stream()
+                        .anyMatch(line -> line instanceof Line.Seek seek
+                                && seek.is(Line.Verb.GET)
+                                && seek.bag().equals(event.bag())
+                                && Binding.pattern(seek, Map.of()).fits(requireNonNull(older.tuple()))));
     }
 
     private static Stream<RecordedOp> events(History history, Commit commit) {
