@@ -23,6 +23,12 @@ A change to a fault test or a checker must be checked by someone who did not wri
 | `HeldReads.wasBroken` and `keepsOut` | Any hold against a line excuses a firing or a wait, also one beneath a lasting hold. `wasBroken` counts another building's too. The ruling needs less. |
 | `MqttDevicesTest` waits 40 s for 20, and 15 s for 5 | A slower repeat, which the back-off intends, and a slower end of a `fault`. |
 
+## A check that was wrong
+
+Soak seed 230 failed `honest-doubt`. Commits began and ended a match on an actuator's value while the rule's sensor had yet to join, and the doubt was recorded 27 ms after the join. That is honest. A first join excused it only for a timed rule, or one with a room timeline, and the lossy path that used to excuse it no longer does.
+
+Such a rule may now doubt for 2 s after a first join. `RoomTruthTest` has a legal and a spoiled record. This review made the change, so it has had no second reader.
+
 ## Changed with the promise
 
 | Change | Why |

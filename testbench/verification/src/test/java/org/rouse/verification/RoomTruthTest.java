@@ -230,6 +230,18 @@ class RoomTruthTest {
         story.breaks(HONEST_DOUBT, "nothing kept it from being heard");
     }
 
+    /** As in soak seed 230. A rule that reads an actuator has no room timeline. */
+    @Test
+    void aMatchBesideAnOutputMayBeDoubtedOnlyAsItsSensorFirstJoins() {
+        Story story = new Story("rule r; when; rd a/lab/fan (\"speed\", < 50); rd a/lab/co2 (\"ppm\", > 1000);"
+                + " do; put a/lab/fan (\"speed\", 100); end");
+        story.line(DeviceLine.restore(0, Story.CO2, 1, List.of()));
+        Attempt.Doubt doubt = new Attempt.Doubt(false, true, List.of(Story.CO2));
+        story.txn(30).rule("r").doubt(doubt).abort("missed");
+        story.passes(HONEST_DOUBT).txn(2_100).rule("r").doubt(doubt).abort("missed");
+        story.breaks(HONEST_DOUBT, "nothing kept it from being heard");
+    }
+
     @Test
     void aTimerMayBeEarlyOnlyByTheRateOfAClock() {
         for (String lines : List.of(EITHER, "rd a/one (\"v\", > 0)")) {

@@ -128,8 +128,8 @@ final class HonestDoubt {
         }
         long joinedUs = device.restores().get(0).atUs();
         if (matches == null) {
-            return !rule.dwell().isZero()
-                    && joinedUs >= attempt.decidedUs() - RECORDED_WITHIN_US - Times.micros(rule.dwell());
+            long withinUs = rule.dwell().isZero() ? ANSWERS_WITHIN_US : RECORDED_WITHIN_US + Times.micros(rule.dwell());
+            return joinedUs >= attempt.decidedUs() - withinUs;
         }
         List<String> unheard = attempt.doubt().unheard();
         return Stream.of(matches.realWithout(unheard), matches.unblurredWithout(unheard))
