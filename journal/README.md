@@ -177,6 +177,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Is the check of latches as strict as the old one?](latch-check-confirmed.md)
 - [Are the tests that 0.5.0 changed as strict as before?](changed-tests-reviewed.md)
 - [Two checks for what a leader keeps to itself](two-checks-of-the-shard.md)
+- [An attempt to break the latch, and a second look at three limits](breaking-the-latch.md)
 
 ### Measuring
 
@@ -354,6 +355,10 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A request that waited in a connector undid a safety put](bug-mqtt-request-undoes-a-safety-put.md)
 - [The new console could not act at a coordinator of 0.4.0](bug-new-console-cannot-act-at-0-4-0.md)
 - [An old `auth_time` passes for a fresh sign-in](bug-old-sign-in-passes-for-fresh.md)
+- [console-acts-on-what-was-not-seen](bug-console-acts-on-what-was-not-seen.md)
+- [console-hides-an-overlap](bug-console-hides-an-overlap.md)
+- [console-shows-unconfirmed-values](bug-console-shows-unconfirmed-values.md)
+- [why-shows-an-old-reading](bug-why-shows-an-old-reading.md)
 
 ### Backups and recovery
 
