@@ -407,7 +407,7 @@ class UpgradeTest(ThreeBuildings):
             kill(self.coordinators[number])
             self.coordinators[number] = self.start_coordinator(number)
             self.coordinators[number].printed("serves the API")
-        until("the upgrade", lambda: self.ask(self.admin, "/v1/status")[1]["cluster_version"] == 5)
+        until("the upgrade", lambda: self.ask(self.admin, "/v1/status")[1]["cluster_version"] == 6)
         scoped = self.token("operator@b03")
         self.commit(old, "put b04/f1/log (1)")
         self.assertEqual(self.run_lines(scoped, "put b04/f1/log (1)")[0], 403)

@@ -326,7 +326,7 @@ class UpgradeTest(ClusterCase):
 
         slow.process.send_signal(signal.SIGCONT)
         until("the old firmware to be named", lambda: "b1/slow speaks version 1" in self.run_rouse("alarms").stdout)
-        self.assertRegex(self.run_rouse("status", "--devices").stdout, "b1/pending .* 4\nb1/slow .* 1\n")
+        self.assertRegex(self.run_rouse("status", "--devices").stdout, "b1/pending .* 5\nb1/slow .* 1\n")
         kill(slow)
         self.start_devices("--device", "b1/slow")
         until("the alarm to clear", lambda: "protocol" not in self.run_rouse("alarms").stdout)

@@ -29,7 +29,8 @@ for turn in range(6):
         within(5, lambda: lab.output("h/fan") == '("speed", 80)')
         break
     await_server(apply(OPEN))
-    lab.txn('put h/fan ("speed", 20)', key=f"k{turn}")
+    latches = ", ".join(latch["txn"] for latch in lab.call("GET", "/v1/latches?building=h")["latches"])
+    lab.txn(f'resets {latches}; put h/fan ("speed", 20)', key=f"k{turn}")
     until("the fan", lambda: lab.output("h/fan") == '("speed", 20)')
 lab.run("holds")
 verdict("acknowledged" not in answers, "a point that is closed, and that a safety rule commands, takes no write",

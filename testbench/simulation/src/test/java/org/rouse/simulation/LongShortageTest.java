@@ -25,7 +25,6 @@ class LongShortageTest {
     private static final double GATEWAY_NEEDS = 0.0132;
 
     @Test
-    @KnownBug(name = "gateway-overload", failsWith = "the limits that were broken")
     void coordinatorsWithANinthOfTheirProcessorTimeKeepTheTimeLimits() {
         var broken = brokenLimits(peak(9, 3), OverloadedCampus.COORDINATORS, COORDINATOR_NEEDS / 9);
 

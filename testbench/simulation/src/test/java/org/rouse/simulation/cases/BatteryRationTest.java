@@ -101,13 +101,13 @@ class BatteryRationTest {
         stage.actuators("a/fan").rules("""
             rule on
             when
-              rd a/fan ("v", 0)
+              rd a/fan ("v", 0) under holds
             do
               put a/fan ("v", 1)
             end
             rule off
             when
-              rd a/fan ("v", 1)
+              rd a/fan ("v", 1) under holds
             do
               put a/fan ("v", 0)
             end""").request(3_000_000, "by-hand", Priority.MANUAL, "hold a/fan (\"v\", 50)");

@@ -182,7 +182,7 @@ class FieldTest {
     }
 
     @Test
-    void anHourOfLostRepliesCostsLessThanAnHoursAllowanceAndRaisesOneAlarm() {
+    void anHourOfLostRepliesCostsLessThanAnHoursAllowanceAndRepeatsNoAlarm() {
         stage.device("a/co2", "sensor", "0")
                 .actuators("a/fan")
                 .rules("rule air\nwhen\n rd a/co2 (\"v\", 1)\ndo\n put a/fan (\"v\", 1)\nend")
@@ -194,7 +194,7 @@ class FieldTest {
                 .toList();
         Played played = stage.play(3_800);
 
-        assertThat(alarms).allSatisfy(then -> assertThat(then.join()).containsExactly("silent a/fan"));
+        assertThat(alarms).allSatisfy(then -> assertThat(then.join()).containsExactly("silent a/fan", "blocked air"));
         List<Energy> tenMinutes = played.energy("a/fan");
         Energy hour = tenMinutes.get(5);
         assertThat(hour.wakeCalls() - tenMinutes.get(4).wakeCalls())
