@@ -16,7 +16,7 @@ The hard part is a log that has lost the join, since its gateway must still hear
 
 The gateway learns a mark that way only where the log cannot say better: for another incarnation than the logged one, or a life that the log does not have. For the logged incarnation it takes one mark alone, and no frame of protocol 4. That needs one logged flag, because firmware that is updated in place keeps the mark 0 until it next joins.
 
-A device answers a frame for it with the mark 0 as it would a ping, and takes nothing else from it. That is how a gateway finds a device whose mark it does not know. A quarter of the probes of a silent device go unmarked, in case the log is wrong.
+A device answers a frame for it with the mark 0 as it would a ping, and takes nothing else from it. That is how a gateway finds a device whose mark it does not know. A quarter of the probes of a silent device go unmarked, in case the log is wrong. Answering those in three copies, so that one probe teaches the mark, took a device whose replies are lost 6% over an hour's allowance, and was undone.
 
 A blank device can no longer verify the frames meant for its last life, which hurry its join. The first design left that to those unmarked probes. But they begin only once the device counts as silent, so a restore fired a rule on the health of a healthy fan. A blank device now uses the gateway's trick: two frames that agree on a mark are for it.
 

@@ -29,7 +29,7 @@ for turn in range(6):
         within(5, lambda: lab.output("h/fan") == '("speed", 80)')
         break
     await_server(apply(OPEN))
-    latches = ", ".join(latch["txn"] for latch in lab.call("GET", "/v1/latches?building=h")["latches"])
+    latches = ", ".join(latch["txn"] for latch in lab.call("GET", "/v1/latches?building=h")["rows"])
     lab.txn(f'resets {latches}; put h/fan ("speed", 20)', key=f"k{turn}")
     until("the fan", lambda: lab.output("h/fan") == '("speed", 20)')
 lab.run("holds")

@@ -313,9 +313,9 @@ public final class RadioLink {
             retransmitTimer.rest();
         } else if (item instanceof Downlink.Attend attend) {
             requestedListening.attend(attend);
-            pong(item, frame);
+            pong();
         } else if (item instanceof Downlink.Ping && energyAccount.mayAnswer()) {
-            pong(item, frame);
+            pong();
             retransmitTimer.pinged();
         } else if (item instanceof Downlink.Briefing brief) {
             briefing.set(brief);
@@ -383,11 +383,9 @@ public final class RadioLink {
     }
 
     /** A lost answer can cost the device's rules a wake period, or a minute if it has been silent. */
-    private void pong(Downlink asking, DeviceLink.Received frame) {
+    private void pong() {
         if (energyAccount.mayAnswer()) {
-            // A gateway that does not know its mark has to hear it twice.
-            boolean isUnknown = !frame.proven() && asking.device() != Downlink.EVERYONE;
-            int copies = Math.min(briefing.brief().hops() + (isUnknown ? 2 : 0), Brief.MOST_COPIES - 1);
+            int copies = Math.min(briefing.brief().hops(), Brief.MOST_COPIES - 1);
             outbox.pong(
                     () -> new Uplink.Pong(windowInMs(), requestedListening.attentiveMs(), !energyAccount.admits(false)),
                     copies);
