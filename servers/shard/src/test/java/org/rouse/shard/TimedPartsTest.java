@@ -4,14 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Began;
 import org.rouse.messages.proto.Commit;
+import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.PartState;
+import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.rules.Names;
 import org.rouse.tuples.Nameplate;
 
 /** The gateway here acknowledges without saying when a part began, unless a test speaks for it. */
@@ -73,6 +79,48 @@ class TimedPartsTest {
         assertThat(campus.alarms("a")).contains("apart a/lamp");
     }
 
+    /** split-stage-is-apart-in-silence: the fan's hold is carried out, and only its put is superseded. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a/lamp", "b/lamp"})
+    void aLateCommandIsReportedThoughAnotherLineForItsHolderWasSuperseded(String lamp) {
+        campus = new TestCampus(0, 2);
+        hearFrom("a/damper-1", "a/fan", lamp);
+        campus.gateway("a").asleep.add("a/damper-1");
+        send("put a/damper-1 (\"v\", 1); then; " + FAN + "put a/fan (\"v\", 2); put " + lamp + " (\"v\", 1)", 27_000);
+        campus.submit("put a/fan (\"v\", 2)");
+        campus.pass(500);
+        assertThat(campus.decisions).extracting(Decision::getReason).contains(Reason.SUPERSEDED);
+
+        endWithALateCommand("a/damper-1", lamp);
+
+        assertThat(campus.alarms("a")).contains("apart " + lamp);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/lamp", "b/lamp"})
+    void aLateCommandIsReportedThoughItsHoldersEarlierStageWasDropped(String lamp) {
+        hearFrom("a/lamp", "a/fan", "b/lamp");
+        campus.gateway("a").asleep.add("a/fan");
+        send(FAN + "hold a/lamp (\"v\", 2) for 10s; then; " + FAN + "put " + lamp + " (\"v\", 1)", 12_000);
+        say("a/fan", Began.newBuilder().setDropped(true));
+        campus.gateway("a").asleep.clear();
+        campus.gateway(Names.building(lamp)).asleep.add(lamp);
+        long dropped = campus.status("a").getAlarmsList().stream()
+                .filter(alarm -> alarm.getKind().equals("dropped"))
+                .findAny()
+                .orElseThrow()
+                .getId();
+        campus.ask(
+                "a",
+                ShardRequest.newBuilder()
+                        .setAcknowledge(
+                                Acknowledge.newBuilder().setAlarm(dropped).setBy("ann")));
+
+        endWithALateCommand("a/fan", lamp);
+
+        assertThat(campus.alarms("a")).contains("apart " + lamp);
+    }
+
     @Test
     void aCommitThatIsHeldUpBetweenShardsKeepsItsStart() {
         campus.gateway("a").mute.add("a/fan");
@@ -119,6 +167,14 @@ class TimedPartsTest {
         campus.pass(200);
     }
 
+    /** A stage is over only on devices that have been heard since they joined. */
+    private void hearFrom(String... devices) {
+        for (String device : devices) {
+            campus.gateway(Names.building(device)).boot(device, Nameplate.SPEAKS_PROTOCOL_4);
+        }
+        campus.pass(200);
+    }
+
     private void send(String lines, long passMs) {
         campus.submit("k", "may end apart; " + lines, Urgency.NORMAL);
         campus.pass(passMs);
@@ -129,6 +185,14 @@ class TimedPartsTest {
         send(lines, ms);
         campus.gateway("a").asleep.clear();
         campus.pass(200);
+    }
+
+    private void endWithALateCommand(String waking, String late) {
+        campus.gateway("a").asleep.remove(waking);
+        campus.gateway(Names.building(late)).asleep.add(late);
+        campus.pass(13_000);
+        campus.gateway(Names.building(late)).asleep.clear();
+        campus.pass(3_000);
     }
 
     private void say(String device, Began.Builder began) {

@@ -103,7 +103,7 @@ public final class TimedParts {
                                     : "it was acknowledged late, and the device could not tell when its stage had started"));
         }
         if (timing.getShared() && timed.getCommands()) {
-            compare(timing, name, commands, new Span(0, 0));
+            compare(timing, name, commands, new Span(0, 0), false);
         } else if (!timing.getShared()) {
             // On the radio all of one part takes effect at once.
             boolean withTheHold = timed.getShortestMs() > 0 && !WiredSpecs.isWired(device);
@@ -167,9 +167,11 @@ public final class TimedParts {
         Settled known = context.state().unapplied().of(txn);
         for (Late command : txn.getHome().equals(context.building()) ? known.getLateList() : List.<Late>of()) {
             Timing timing = command.getTiming();
+            // The lists name devices, so beyond the first stage they may speak of another line than the hold.
+            boolean isDropped = known.getDroppedList().contains(timing.getHolder());
+            boolean isSuperseded = known.getSupersededList().contains(timing.getHolder());
             if (!command.getOfHold()
-                    && !known.getDroppedList().contains(timing.getHolder())
-                    && !known.getSupersededList().contains(timing.getHolder())
+                    && !(isDropped && timing.getStage().getNumber() == 0)
                     && known.getApartList().stream()
                             .noneMatch(apart -> apart.getDevice().equals(command.getDevice()))
                     && isHoldAcknowledged(timing)) {
@@ -179,7 +181,12 @@ public final class TimedParts {
                         .map(TimedParts::spanOf)
                         .findAny()
                         .orElseGet(() -> new Span(0, unremarkableMs(timing)));
-                compare(timing, command.getDevice(), spanOf(command), hold);
+                compare(
+                        timing,
+                        command.getDevice(),
+                        spanOf(command),
+                        isDropped ? new Span(hold.leastMs, UNKNOWN_MS) : hold,
+                        isDropped || isSuperseded);
             }
         }
     }
@@ -219,9 +226,10 @@ public final class TimedParts {
                         || report.getOverdueList().contains(timing.getHolder()));
     }
 
-    private void compare(Timing timing, String device, Span command, Span hold) {
+    private void compare(Timing timing, String device, Span command, Span hold, boolean mayBeGivenUp) {
         String subject = "its command of " + txn(timing);
-        String ended = " after the hold on " + timing.getHolder() + " had ended, so the two ";
+        String ended = " after the hold on " + timing.getHolder() + " had ended"
+                + (mayBeGivenUp ? " or been given up" : "") + ", so the two ";
         if (command.leastMs >= hold.mostMs + timing.getShortestMs()) {
             report(timing, device, subject + " came" + ended + "never stood together");
         } else if (command.mostMs >= hold.leastMs + timing.getShortestMs()) {
