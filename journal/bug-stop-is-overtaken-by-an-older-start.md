@@ -19,7 +19,7 @@ The scenarios `events-in-order` and `event-superseded` fail without the fix, and
 
 ## What is left
 
-- Two rules with different homes are not ordered. A rule's home is normally its first bag's building, so this needs another building's bag above the `get`.
+- Two rules with different homes are not ordered, so [they are refused](bug-events-of-two-homes-are-not-ordered.md).
 - An older event is not superseded while a rule without that output is due to take it.
 - Rules that each take events of two devices can wait for each other until the events expire.
 - A stop waits for a start whose other actuator is dead, until the start expires. Its rule has an attempt on record that says so.

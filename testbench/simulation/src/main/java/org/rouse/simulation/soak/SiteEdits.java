@@ -14,6 +14,7 @@ import org.rouse.scenario.generation.Dice;
 import org.rouse.simulation.SimulatedCampus;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
+import org.rouse.site.SiteMistakes;
 
 /**
  * What engineers and installers do to the site under load, one edit after another. Each changes only what the scenario's own
@@ -71,10 +72,21 @@ final class SiteEdits {
 
     /** The scenario's own rules must keep their matches. */
     private void changeRules() {
-        moreRules = RuleGenerator.write(dice, randomSite, "edit", dice.between(0, 2))
-                // The battery check knows of the overdraft only from the scenario's own rules.
-                .replace("priority safety", "priority normal");
+        do {
+            moreRules = RuleGenerator.write(dice, randomSite, "edit", dice.between(0, 2))
+                    // The battery check knows of the overdraft only from the scenario's own rules.
+                    .replace("priority safety", "priority normal");
+        } while (!moreRules.isEmpty() && areRefusedTogether());
         apply(this::next);
+    }
+
+    private boolean areRefusedTogether() {
+        try {
+            SiteLoader.load(randomSite.files(rules + "\n" + moreRules));
+            return false;
+        } catch (SiteMistakes refused) {
+            return true;
+        }
     }
 
     private void sortRows() {

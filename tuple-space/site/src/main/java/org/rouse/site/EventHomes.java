@@ -1,0 +1,105 @@
+package org.rouse.site;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.rouse.rules.Expression;
+import org.rouse.rules.Line;
+import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
+import org.rouse.rules.Rule;
+import org.rouse.rules.RuleText;
+import org.rouse.rules.SiteMap;
+
+/**
+ * Refuses rules with different homes that take one device's events and command the same output at the same priority. A shard keeps the
+ * events' order only among its own rules, so an older start could undo a later stop.
+ */
+final class EventHomes {
+    private final Inventory inventory;
+    private final List<Taker> takers = new ArrayList<>();
+
+    /** {@code gets} has the rule's first {@code get} of each device's events, in the order of their names. */
+    private record Taker(Rule rule, Map<String, Line> gets, List<Contest> contests, String file, int line) {}
+
+    private record Contest(String source, Priority priority, String output, Expression point) {}
+
+    EventHomes(Inventory inventory) {
+        this.inventory = inventory;
+    }
+
+    void rule(Rule rule, String file, int number) {
+        Map<String, Line> gets = new TreeMap<>();
+        for (Line line : rule.when()) {
+            if (line instanceof Line.Seek seek && line.is(Line.Verb.GET) && mayTakeAnEvent(seek)) {
+                gets.putIfAbsent(seek.bag(), seek);
+            }
+        }
+        if (gets.isEmpty() || rule.watchOnly()) {
+            return;
+        }
+        List<Contest> contests = new ArrayList<>();
+        for (Line line : rule.lines()) {
+            if (line instanceof Line.Put put && inventory.device(put.bag()) != null) {
+                for (String source : gets.keySet()) {
+                    contests.add(new Contest(
+                            source, rule.priority(), put.bag(), put.fields().get(0)));
+                }
+            }
+        }
+        takers.add(new Taker(rule, gets, contests, file, number));
+    }
+
+    /** A rule's home can depend on any of the site's bags, so this comes after all rules. */
+    void report(SiteMap sites, SiteFindings mistakes) {
+        Map<Contest, Map<String, Taker>> firstByHome = new HashMap<>();
+        for (Taker taker : takers) {
+            String home = sites.homeOf(taker.rule);
+            taker.contests.forEach(contest -> firstByHome
+                    .computeIfAbsent(contest, any -> new LinkedHashMap<>())
+                    .putIfAbsent(home, taker));
+        }
+        for (Taker taker : takers) {
+            String objection = objection(taker, sites.homeOf(taker.rule), firstByHome);
+            if (objection != null) {
+                mistakes.stricter().add(taker.file, taker.line, "homes", () -> objection);
+            }
+        }
+    }
+
+    /** Two rivals are sent to the building of the same device, whichever of them is looked at. */
+    private static @Nullable String objection(Taker taker, String home, Map<Contest, Map<String, Taker>> firstByHome) {
+        for (Contest contest : taker.contests) {
+            for (Map.Entry<String, Taker> rival :
+                    firstByHome.getOrDefault(contest, Map.of()).entrySet()) {
+                String source = taker.gets.keySet().stream()
+                        .filter(rival.getValue().gets::containsKey)
+                        .findFirst()
+                        .orElseThrow();
+                if (!rival.getKey().equals(home) && !Names.building(source).equals(home)) {
+                    String name = taker.rule.name();
+                    return name + " runs in " + home + " and "
+                            + rival.getValue().rule.name() + " in " + rival.getKey()
+                            + ", so the events of " + source + " could reach " + contest.output
+                            + " out of order; to run it in " + Names.building(source)
+                            + ", make this the first line of " + name + "'s when: "
+                            + RuleText.print(List.of(taker.gets.get(source))).strip();
+                }
+            }
+        }
+        return null;
+    }
+
+    private boolean mayTakeAnEvent(Line.Seek get) {
+        SiteDevice device = inventory.device(get.bag());
+        String name = RuleCheck.pointNamedBy(get);
+        return device != null
+                && device.points().stream()
+                        .anyMatch(point -> point.role() == Point.Role.EVENT
+                                && (name == null || point.name().equals(name)));
+    }
+}
