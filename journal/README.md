@@ -534,6 +534,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A commit promised a later stage that could not be applied](bug-then-part-is-not-voted-on.md)
 - [A setting's tidying undid a committed change](bug-tidying-takes-a-newer-order.md)
 - [A pump ran its time behind a closed valve](bug-timed-holds-never-stand-together.md)
+- [A superseded line hid a late command](bug-split-stage-is-apart-in-silence.md)
 - [A waiting command undid a safety put](bug-waiting-command-undoes-safety-put.md)
 - [A rule that waited for a hold undid a safety command](bug-waiting-rule-undoes-safety.md)
 - [A failover could end a long hold early](bug-failover-ends-a-long-hold.md)
@@ -703,6 +704,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A rule saw a new reading beside an aggregate of the old one](bug-rule-sees-a-reading-before-its-aggregate.md)
 - [A skipped hour lost a `when for`](bug-skipped-hour-loses-a-when-for.md)
 - [An older start undid a later stop](bug-stop-is-overtaken-by-an-older-start.md)
+- [Rules with two homes served one device's events out of order](bug-events-of-two-homes-are-not-ordered.md)
+- [A rule in another building sees a reading beside an old aggregate](bug-far-rule-sees-an-old-aggregate.md)
 
 ### Modbus and BACnet
 

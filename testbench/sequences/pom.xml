@@ -13,6 +13,10 @@
   <description>Tests of a site's rules</description>
   <dependencies>
     <dependency>
+      <groupId>org.rouse.testbench</groupId>
+      <artifactId>rouse-known-bugs</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.rouse</groupId>
       <artifactId>rouse-coordinator</artifactId>
     </dependency>
