@@ -9,4 +9,6 @@
 **Passed over.** Giving the events back in the snapshot, as a resume does. A resume has asked the device, so it knows that nothing came after them. A wiped device has also lost whatever it had yet to report.
 So "start was pressed" and "start was pressed, and then stop" look the same in the log, and giving back the start would run a pump that someone had stopped. The loss is told, and not prevented.
 
+The script that first showed this waits in its set-up for a `safety` put to supersede a press. That [no longer happens](safety-latch.md), so it stops there. Without that one wait it passes on real processes: both buttons raise `overflow`.
+
 **Tests.** `RestoredDevicesTest.aWipeThatDropsALoggedEventRaisesAnAlarm`, `aWipeWithNoWaitingEventRaisesNoAlarm`.
