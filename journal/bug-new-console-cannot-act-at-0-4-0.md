@@ -11,3 +11,5 @@
 **Cost.** At such a coordinator the console lacks those three guards, as that release's own console does.
 
 **Test.** The case of this name and its variant, which both failed before.
+
+Its case was deleted in 0.5.0, which does not run beside 0.4.0. No test runs the new console against a leader of 0.4.1.

@@ -50,3 +50,13 @@ Such a rule may now doubt for 2 s after a first join. `RoomTruthTest` has a lega
 ## As strict, or stricter
 
 `no-silent-miss`, `fresh-votes`, `match-timing`, the silences of `honest-doubt`, `Witness.readAgainUs`, `OneResult.earliestStartUs`, judge/missed.py, `ValveJudge`, dropped parts of rules, unknown ages in the record, `FakeDrive`, `LateReportsTest`, `MovedRuleTest`, `ModbusPortTest`, `LifeTest` for `LostLogTest`, compared-number-hides-under-another, and the other expected failures that now pass unchanged.
+
+## A second review, of later changes
+
+| change | verdict |
+|---|---|
+| `LongShortageTest` lost a `@KnownBug` | Stricter. It does not close gateway-overload. |
+| `BatteryRationTest` reads `under holds`; `FieldTest` expects `blocked`; `FrozenNodesTest` says `may end apart`; bacnet-write-to-a-point-just-closed resets its latch | Each follows a changed promise. The latch alone may now refuse that case's write. |
+| `test_people`, `test_upgrade`: the new version numbers | As strict. |
+| `HonestDoubt.hadYetToJoin` allows 2 s after a first join | Narrowly weaker, and a sound correction. |
+| `WideRulesTest`: seed 8820023 is an expected failure | **Weaker, and not accepted.** Either the system serves it again, or a test over fixed seeds holds it to the rate of 0.4.1. |

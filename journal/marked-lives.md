@@ -33,7 +33,7 @@ Protocol 3 is no longer served. With it went the shard's dropping of holds that 
 **Tests that its timing moved.** Five more bytes of flash at a join shift every simulated run.
 
 - `RadioFiguresTest` demanded that 4 of 8 seeds serve a 10 s alarm with no wake-up receivers, and got 3. Over 48 seeds, 24 were served without marks and 26 with them, so the test was a coin toss. It now demands 22 of 48. A build that serves 45% or less passes that no more often than it passed the old test. The first try, 18, was [weaker](changed-tests-reviewed.md). The rate of a half is [a known issue](bug-windows-are-missed-in-a-busy-cell.md).
-- `WideRulesTest` demanded that rough seed 8820023, a rule on 70 far sensors in each of two cells, is never late. It now is. Of 40 trials with that recipe and other seeds, 7 are late on 0.4.1 and 10 on this build, so the seed passed by luck. It has joined the expected failures of [wide-read-never-commits](bug-wide-read-never-commits.md). That is a passing fault test turned into an expected failure, and not a fix.
+- `WideRulesTest` demanded that rough seed 8820023, a rule on 70 far sensors in each of two cells, is never late. It now is. Of 200 trials with that recipe, 33 are late on 0.4.1 and 38 on this build, so the seed passed by luck. It has joined the expected failures of [wide-read-never-commits](bug-wide-read-never-commits.md). That is a passing fault test turned into an expected failure, and not a fix.
 - `LongShortageTest`'s case of coordinators passes again, and has lost its `@KnownBug`. No cause was mended, so it may fail at the next shift.
 - `DisabledThroughEditsTest`'s order during a rename looked at a fan that a client's transaction also commanded, so it measured who won that race. It now begins a new match after the rename, and demands a firing exactly if the order was refused.
 
