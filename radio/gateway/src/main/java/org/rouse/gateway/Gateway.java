@@ -130,6 +130,10 @@ public final class Gateway {
         try {
             if (directory.isCoordinator(from)) {
                 GatewayDirectory answer = GatewayDirectory.parseFrom(bytes);
+                if (answer.getWorkCount() > 0) {
+                    memory.witness(from, answer.getWorkList());
+                    return;
+                }
                 directory.receive(from, answer);
                 memory.confirm(answer);
                 memory.heedTheCatalog(answer.getCatalogVersion());

@@ -14,12 +14,14 @@ import org.rouse.coordinator.peers.LeaderEndpoint;
 import org.rouse.coordinator.peers.NodeHeartbeats;
 import org.rouse.coordinator.peers.ReplicatedService;
 import org.rouse.coordinator.peers.Testimony;
+import org.rouse.coordinator.peers.WorkReports;
 import org.rouse.coordinator.proto.Lead;
 import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.WorkMark;
 import org.rouse.platform.Loop;
 import org.rouse.replication.MachineImage;
 import org.rouse.replication.Member;
@@ -56,6 +58,9 @@ final class Group {
     private long directoryVersion;
     private long forcedInVersion = -1;
     private long appliedBytes;
+    private final long nonce;
+    private volatile LoneLog loneLog;
+    private @Nullable WorkMark unreported;
 
     /** What the groups of one node share. {@code listed} are the coordinators that it was told of at its start. */
     record Node(
@@ -64,6 +69,8 @@ final class Group {
             NodeHeartbeats peers,
             SiteReach reach,
             Testimony testimony,
+            WorkReports work,
+            Consumer<WorkMark> reporter,
             List<String> listed,
             ListedPlaces places,
             boolean listsTheFirst) {}
@@ -74,6 +81,8 @@ final class Group {
         this.loop = loop;
         this.node = node;
         this.services = services;
+        nonce = firstCallId;
+        loneLog = new LoneLog(name, nonce, node.testimony);
         leaderEndpoint = new LeaderEndpoint(name, loop, node.transport);
         caller = new LeaderCaller(name, loop, node.transport, leaderEndpoint, firstCallId, this::waitingFor);
     }
@@ -148,19 +157,21 @@ final class Group {
             Member held = member;
             if (held != null && held.forceRecovery()) {
                 forcedInVersion = directoryVersion;
+                loneLog.trust();
             }
         });
     }
 
-    /** A gateway may be heard only after this member has begun to lead. */
-    void resignIfDeparted() {
+    /** A witness may be heard only after this member has begun to lead. */
+    void resignIfRefuted() {
         loop.execute(() -> {
             Member held = member;
             if (held != null
                     && held.members().size() == 1
-                    && !new GroupOutlook(this, node)
-                            .againstIgnoringAGateway(true)
-                            .isEmpty()) {
+                    && (accuser() != null
+                            || !new GroupOutlook(this, node)
+                                    .againstIgnoringAGateway(true)
+                                    .isEmpty())) {
                 held.resign(held.term());
             }
         });
@@ -168,10 +179,38 @@ final class Group {
 
     /** Whether this node holds the group alone at a site, by a disk for which nobody has vouched since its start. */
     boolean lacksAWitness() {
-        return placement.getHoldersList().equals(List.of(self()))
-                && !placement.getSite().isEmpty()
-                && !hasRejoined()
-                && !node.testimony.vouchesFor(name);
+        return isAloneAtASite() && !hasRejoined() && !node.testimony.vouchesFor(name);
+    }
+
+    boolean isAloneAtASite() {
+        Placement place = placement;
+        return !place.getSite().isEmpty() && place.getHoldersList().equals(List.of(self()));
+    }
+
+    /** Only on the loop. The member is the only voter, and has yet to lead. */
+    void startsAlone() {
+        if (!wasForced()) {
+            loneLog.startsAloneFrom(logEnd());
+        }
+    }
+
+    /** A witness that has seen later work of this building than the disk had, or null. */
+    @Nullable
+    String accuser() {
+        return isAloneAtASite() ? loneLog.accuser() : null;
+    }
+
+    /** The entries of one turn are reported together. */
+    private void reportSoon(long term, long index) {
+        if (unreported == null) {
+            loop.execute(() -> {
+                if (membershipReconciler != null) {
+                    node.reporter.accept(requireNonNull(unreported));
+                }
+                unreported = null;
+            });
+        }
+        unreported = loneLog.markOf(term, index);
     }
 
     /** Only on the loop. */
@@ -306,6 +345,7 @@ final class Group {
     private void open(Placement place) {
         ReplicatedService fresh = services.get();
         founders = place.getFoundersList();
+        loneLog = new LoneLog(name, nonce ^ loop.wallUs(), node.testimony);
         boolean founder = place.getFoundersList().contains(self())
                 && !place.getDepartedList().contains(self());
         Member opened = founder
@@ -329,6 +369,13 @@ final class Group {
         @Override
         public void apply(long index, long term, byte[] entry) {
             appliedBytes += entry.length;
+            Member held = member;
+            if (loneLog.isJudged() && held != null && held.members().size() > 1) {
+                loneLog.trust();
+            }
+            if (membershipReconciler != null && isAloneAtASite()) {
+                reportSoon(term, index);
+            }
             service.apply(index, term, entry);
             MembershipReconciler leading = membershipReconciler;
             if (leading != null) {
@@ -382,6 +429,7 @@ final class Group {
         public void stoppedLeading() {
             requireNonNull(membershipReconciler).stop();
             membershipReconciler = null;
+            node.work.withdraw(name);
             // First, so that the "unavailable" of each open request is not passed on: its caller asks the next leader.
             leaderEndpoint.stopServing();
             service.stoppedLeading();

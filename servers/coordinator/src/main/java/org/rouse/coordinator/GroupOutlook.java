@@ -15,7 +15,7 @@ import org.rouse.replication.HostKnowledge;
 record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
     private static final String LISTENING = "listening for the other coordinators";
     private static final String CATCHING_UP = "catching up, since its disk is older than another node's";
-    /** How long a site's only coordinator tries its line, which knows best, before it goes by a gateway. */
+    /** How long a site's only coordinator tries its line, which knows best, before it goes by a gateway, and the other way round. */
     private static final long TRYING_THE_LINE_US = 3_000_000;
 
     @Override
@@ -62,6 +62,29 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
 
     @Override
     public String againstLeadingAlone(boolean vouchedFor) {
+        if (!vouchedFor) {
+            group.startsAlone();
+        }
+        String doubt = againstHoldingAlone(vouchedFor);
+        // Last, since a witness that has just been counted has also said what it has seen.
+        String accuser = group.accuser();
+        if (accuser != null) {
+            return accuser + " has seen commits of this building that this disk lacks, so the disk is an old copy."
+                    + " Start it on its latest disk. To go on without those commits, run at this site: rouse vouch "
+                    + group.name() + ", and then start a new epoch with rouse pause";
+        }
+        return doubt.isEmpty() && !vouchedFor && mayYetHearAGateway() ? LISTENING : doubt;
+    }
+
+    /** The line may have been down for days, so a gateway may know more. */
+    private boolean mayYetHearAGateway() {
+        return group.isAloneAtASite()
+                && !node.peers().hasListenedFor(TRYING_THE_LINE_US)
+                && node.testimony()
+                        .awaitsAGatewayOf(group.name(), node.peers().census().own());
+    }
+
+    private String againstHoldingAlone(boolean vouchedFor) {
         PeerSurvey census = node.peers().census();
         if (!census.hasListened()) {
             return LISTENING;

@@ -28,6 +28,7 @@ import org.rouse.coordinator.peers.GuardedTransport;
 import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.peers.NodeHeartbeats;
 import org.rouse.coordinator.peers.Testimony;
+import org.rouse.coordinator.peers.WorkReports;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Lead;
@@ -42,6 +43,7 @@ import org.rouse.messages.Release;
 import org.rouse.messages.proto.Revocations;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.Warrant;
+import org.rouse.messages.proto.WorkMark;
 import org.rouse.platform.Loop;
 import org.rouse.replication.MemberServices;
 import org.rouse.replication.ReplicaNode;
@@ -71,6 +73,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
     private final HeapLimits heapLimits;
     private final Group.Node shared;
     private final GatewayService desk;
+    private final WorkReports work;
     private final WatchedDisk disk;
     private final DirectoryFile file;
     private final DiskMark mark;
@@ -104,14 +107,16 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
         disk = new WatchedDisk(resources.disk(), loop::nowUs);
         random = new SplittableRandom(resources.random().nextLong());
         transport = new GuardedTransport(resources.transport(), this::isCoordinator);
-        peers = new NodeHeartbeats(resources.standIn(), resources.loops(), resources.machineUs(), transport, this);
-        reach = new SiteReach(self(), peers, loop);
         Testimony testimony = new Testimony(self(), building -> {
-            Group departed = group(building);
-            if (departed != null) {
-                departed.resignIfDeparted();
+            Group named = group(building);
+            if (named != null) {
+                named.resignIfRefuted();
             }
         });
+        work = new WorkReports(testimony::noteWork);
+        peers = new NodeHeartbeats(
+                resources.standIn(), resources.loops(), resources.machineUs(), transport, work, this);
+        reach = new SiteReach(self(), peers, loop);
         shared = new Group.Node(
                 transport,
                 new ReplicaNode(
@@ -124,11 +129,13 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
                 peers,
                 reach,
                 testimony,
+                work,
+                this::report,
                 founding.getCoordinatorsList().stream().map(Seat::getNode).toList(),
                 places,
                 settings.listsTheFirst());
         onDisk = new HashSet<>(shared.replicas().groupsOnDisk());
-        desk = new GatewayService(loop, transport, testimony, () -> doubts().hasTheLatest(), () -> groups.stream()
+        desk = new GatewayService(loop, transport, testimony, work, () -> doubts().hasTheLatest(), () -> groups.stream()
                 .anyMatch(Group::lacksAWitness));
         VolumeHost volumes = new VolumeHost(disk, resources.background(), transport, listener::fatal, this::contained);
         ShardHost shardHost = new NodeShardHost(
@@ -187,6 +194,15 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
 
     Testimony testimony() {
         return shared.testimony();
+    }
+
+    /** One witness hears of each commit at once, and the rest with their next heartbeats. */
+    private void report(WorkMark reached) {
+        WorkMark mark = reached.toBuilder().setCluster(directory.getCluster()).build();
+        work.reached(mark);
+        if (!desk.tellAWitness(mark)) {
+            peers.reportWork();
+        }
     }
 
     NodeAlarms alarms() {

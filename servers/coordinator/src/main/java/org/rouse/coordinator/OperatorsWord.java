@@ -50,8 +50,10 @@ final class OperatorsWord {
         }
         List<String> holders = group.placement().getHoldersList();
         if (holders.size() > 1
-                || new Witnesses(node.shared(), node.peers().census())
-                        .areOthersAt(group.placement().getSite())) {
+                || (group.accuser() == null
+                        && !node.testimony().hasAnOperatorsWord(building)
+                        && new Witnesses(node.shared(), node.peers().census())
+                                .areOthersAt(group.placement().getSite()))) {
             return building
                     + " is not kept by a site's only coordinator, so other coordinators must vouch for it; 'rouse status' says which";
         }

@@ -3,12 +3,16 @@ package org.rouse.gateway.shards;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.WorkMarks;
 import org.rouse.messages.proto.AskDirectory;
 import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.messages.proto.KeptDirectory;
 import org.rouse.messages.proto.ShardMembers;
+import org.rouse.messages.proto.WorkMark;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.slf4j.Logger;
@@ -16,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The newest directory that this gateway has had in any boot. By it the gateway shuns revoked coordinators from its start, and tells a
- * site's only coordinator whether a building is still its own. That one may start on an earlier disk with its line down, and hear nobody else.
+ * site's only coordinator whether a building is still its own, and how far its log had come. That one may start on an earlier disk with its line down, and hear nobody else.
  */
 public final class DirectoryMemory {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryMemory.class);
@@ -25,6 +29,9 @@ public final class DirectoryMemory {
 
     /** By then nobody takes a deposed leader, or an old heartbeat, for the catalog's word on a time before this boot. */
     private static final long OLD_WORD_LASTS_US = 5_000_000;
+
+    /** Marks come with every commit, and the disk may be a memory card. */
+    private static final long WRITE_WORK_EVERY_US = 5_000_000;
 
     private static final int MOST_LONE_HOSTS = 8;
 
@@ -35,6 +42,9 @@ public final class DirectoryMemory {
     private @Nullable GatewayDirectory passedOver;
     private KeptDirectory kept = KeptDirectory.getDefaultInstance();
     private Loop.Timer reminder = () -> {};
+    private final Map<String, WorkMark> work = new TreeMap<>();
+    private long mayWriteWorkUs;
+    private boolean isWriteDue;
 
     /** @param stored what {@code disk} was last given, or no bytes */
     public DirectoryMemory(Loop loop, Transport transport, byte[] stored, Consumer<byte[]> disk) {
@@ -42,8 +52,10 @@ public final class DirectoryMemory {
         this.transport = transport;
         this.disk = disk;
         startedUs = loop.nowUs();
+        mayWriteWorkUs = startedUs;
         try {
             kept = KeptDirectory.parseFrom(stored);
+            kept.getWorkList().forEach(mark -> work.put(mark.getBuilding(), mark));
         } catch (InvalidProtocolBufferException e) {
             LOG.warn("The file with this gateway's last directory is damaged, and is begun afresh");
         }
@@ -64,6 +76,34 @@ public final class DirectoryMemory {
         } else {
             keep(directory, isOfAnotherCluster ? List.of() : kept.getLoneHostsList());
         }
+    }
+
+    /** Takes a lone host's word of how far its buildings have come. */
+    public void witness(String host, List<WorkMark> marks) {
+        for (WorkMark mark : marks) {
+            if (kept.getLoneHostsList().contains(host)
+                    && mark.getCluster() == kept.getNewest().getCluster()
+                    && WorkMarks.replaces(mark, work.get(mark.getBuilding()))) {
+                work.put(mark.getBuilding(), mark);
+                writeWorkSoon();
+            }
+        }
+    }
+
+    private void writeWorkSoon() {
+        if (!isWriteDue) {
+            isWriteDue = true;
+            loop.after(Math.max(0, mayWriteWorkUs - loop.nowUs()), () -> {
+                isWriteDue = false;
+                mayWriteWorkUs = loop.nowUs() + WRITE_WORK_EVERY_US;
+                write();
+            });
+        }
+    }
+
+    private void write() {
+        disk.accept(
+                kept.toBuilder().clearWork().addAllWork(work.values()).build().toByteArray());
     }
 
     /** Takes the word of a coordinator that has found a witness since it sent the directory that is kept. */
@@ -99,7 +139,8 @@ public final class DirectoryMemory {
                 .setNewest(directory.toBuilder().clearCells().clearCoordinators())
                 .addAllLoneHosts(hosts.subList(Math.max(0, hosts.size() - MOST_LONE_HOSTS), hosts.size()))
                 .build();
-        disk.accept(kept.toByteArray());
+        work.values().removeIf(mark -> mark.getCluster() != directory.getCluster());
+        write();
         actOnIt();
     }
 
@@ -110,6 +151,8 @@ public final class DirectoryMemory {
             byte[] word = AskDirectory.newBuilder()
                     .setVersion(newest.getVersion())
                     .setNewest(newest.toBuilder().clearLeastGenerations().clearIssuedAfterS())
+                    .addAllSeenWork(work.values())
+                    .setKeepsWork(true)
                     .build()
                     .toByteArray();
             kept.getLoneHostsList().forEach(host -> transport.send(host, Directory.MAILBOX, word));

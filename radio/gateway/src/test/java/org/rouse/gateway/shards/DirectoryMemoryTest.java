@@ -13,7 +13,9 @@ import org.rouse.gateway.Gateway;
 import org.rouse.gateway.Protocol;
 import org.rouse.messages.proto.AskDirectory;
 import org.rouse.messages.proto.GatewayDirectory;
+import org.rouse.messages.proto.LogPlace;
 import org.rouse.messages.proto.ShardMembers;
+import org.rouse.messages.proto.WorkMark;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
@@ -27,6 +29,7 @@ class DirectoryMemoryTest implements Transport {
     private Map<String, Integer> shunned = Map.of();
     private Receiver directories = (from, bytes) -> {};
     private byte[] disk = {};
+    private List<WorkMark> toldWork = List.of();
 
     @Test
     void aGatewayThatStartsAgainShunsARevokedCoordinatorThoughAnOlderDirectoryDoesNot() {
@@ -90,6 +93,46 @@ class DirectoryMemoryTest implements Transport {
         assertThat(toldLately()).containsExactly(CLINIC);
     }
 
+    @Test
+    void aLoneHostsLatestWorkOutlastsARestartAndIsNotGivenUpToAnOlderDisk() {
+        start();
+        hear(directory(7, 4, CLINIC).addCoordinators(CENTRE).addCoordinators(CLINIC));
+        hearWork(CLINIC, mark(1, 10, 0));
+        clock.advance(1_000);
+        hearWork(CLINIC, mark(1, 20, 0));
+        clock.advance(5_000_000);
+
+        start();
+        hear(directory(7, 4, CLINIC).addCoordinators(CENTRE).addCoordinators(CLINIC));
+        hearWork(CLINIC, mark(1, 15, 0));
+        hearWork(CLINIC, mark(2, 30, 10));
+        hearWork(CENTRE, mark(3, 40, 20));
+        toldLately();
+        assertThat(toldWork).containsExactly(mark(1, 20, 0));
+
+        hearWork(CLINIC, mark(3, 40, 20));
+        toldLately();
+        assertThat(toldWork).containsExactly(mark(3, 40, 20));
+
+        hear(directory(9, 5, CLINIC));
+        assertThat(toldWork).as("in another cluster").isEmpty();
+    }
+
+    private static WorkMark mark(long life, long reached, long found) {
+        return WorkMark.newBuilder()
+                .setCluster(7)
+                .setBuilding("b1")
+                .setLife(life)
+                .setReached(LogPlace.newBuilder().setIndex(reached))
+                .setFound(LogPlace.newBuilder().setIndex(found))
+                .build();
+    }
+
+    private void hearWork(String from, WorkMark mark) {
+        directories.receive(
+                from, GatewayDirectory.newBuilder().addWork(mark).build().toByteArray());
+    }
+
     private void start() {
         clock = new VirtualClock(0);
         shunned = Map.of();
@@ -129,6 +172,7 @@ class DirectoryMemoryTest implements Transport {
         try {
             GatewayDirectory newest = AskDirectory.parseFrom(message).getNewest();
             if (node.equals(CLINIC) && newest.getShardsCount() > 0) {
+                toldWork = AskDirectory.parseFrom(message).getSeenWorkList();
                 told.add(
                         newest.getUnvouched()
                                 ? "unvouched"

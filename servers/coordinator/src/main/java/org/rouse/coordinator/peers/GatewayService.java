@@ -5,19 +5,28 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.rouse.coordinator.catalog.Certificates;
 import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Placement;
+import org.rouse.messages.WorkMarks;
 import org.rouse.messages.proto.AskDirectory;
 import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.messages.proto.ShardMembers;
+import org.rouse.messages.proto.WorkMark;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 
 /** Tells each gateway that asks about the cells that it serves or backs up, and about no others. */
 public final class GatewayService {
+    /** A gateway that is a witness speaks twice a second. */
+    private static final long WITNESS_GONE_US = 1_500_000;
+
+    private final Loop loop;
     private final GuardedTransport transport;
+    private final WorkReports work;
+    private final Map<String, Heard> lastWitness = new ConcurrentHashMap<>();
     private final Map<String, List<GatewayDirectory.Cell>> cellsByGateway = new HashMap<>();
     private final Map<String, Placement> shards = new HashMap<>();
     private final Testimony testimony;
@@ -25,15 +34,20 @@ public final class GatewayService {
     private final BooleanSupplier isUnvouched;
     private Directory directory = Directory.getDefaultInstance();
 
+    private record Heard(String gateway, long atUs) {}
+
     /** {@code isUnvouched} says whether the directory comes from a disk that still waits for a witness. */
     public GatewayService(
             Loop loop,
             GuardedTransport transport,
             Testimony testimony,
+            WorkReports work,
             BooleanSupplier isLatest,
             BooleanSupplier isUnvouched) {
         this.isUnvouched = isUnvouched;
         this.isLatest = isLatest;
+        this.loop = loop;
+        this.work = work;
         this.testimony = testimony;
         this.transport = transport;
         transport.listen(GuardedTransport.DIRECTORY, loop, this::asked);
@@ -55,6 +69,10 @@ public final class GatewayService {
     private void asked(String gateway, byte[] message) {
         try {
             AskDirectory ask = AskDirectory.parseFrom(message);
+            // First, so that its word for the directory is never taken without its word against the log.
+            if (ask.getKeepsWork() && ask.getNewest().getCluster() == directory.getCluster()) {
+                compareWork(gateway, ask.getSeenWorkList());
+            }
             hear(gateway, ask.getNewest());
             if (directory.getSiteVersion() > 0
                     && (directory.getVersion() > ask.getVersion() || confirms(ask.getNewest()))) {
@@ -71,6 +89,62 @@ public final class GatewayService {
         } catch (InvalidProtocolBufferException e) {
             transport.dropped(gateway, GuardedTransport.DIRECTORY, "it is malformed");
         }
+    }
+
+    /** Gives the mark to the building's witness that was heard last, and is false if none is up. Any thread may call it. */
+    public boolean tellAWitness(WorkMark mark) {
+        Heard last = lastWitness.get(mark.getBuilding());
+        if (last == null || loop.nowUs() - last.atUs >= WITNESS_GONE_US) {
+            return false;
+        }
+        tell(last.gateway, List.of(mark));
+        return true;
+    }
+
+    private void compareWork(String gateway, List<WorkMark> seen) {
+        Map<String, WorkMark> kept = new HashMap<>();
+        for (WorkMark mark : seen) {
+            if (isAWitnessOf(gateway, mark.getBuilding())) {
+                kept.put(mark.getBuilding(), mark);
+                testimony.noteWork(gateway, mark);
+            }
+        }
+        List<WorkMark> news = new ArrayList<>();
+        for (WorkMark own : work.own()) {
+            if (isAWitnessOf(gateway, own.getBuilding())) {
+                lastWitness.put(own.getBuilding(), new Heard(gateway, loop.nowUs()));
+                if (WorkMarks.replaces(own, kept.get(own.getBuilding()))) {
+                    news.add(own);
+                }
+            }
+        }
+        if (!news.isEmpty()) {
+            tell(gateway, news);
+        }
+    }
+
+    private void tell(String gateway, List<WorkMark> marks) {
+        transport.send(
+                gateway,
+                GuardedTransport.DIRECTORY,
+                GatewayDirectory.newBuilder().addAllWork(marks).build().toByteArray());
+    }
+
+    /** A gateway is a witness of its own buildings, and of those that have none, if this node holds one of its own. */
+    private boolean isAWitnessOf(String gateway, String building) {
+        List<String> own = cellsByGateway.getOrDefault(gateway, List.of()).stream()
+                .flatMap(cell -> cell.getBuildingsList().stream())
+                .toList();
+        return own.contains(building)
+                || (shards.containsKey(building)
+                        && own.stream()
+                                .anyMatch(its -> membersOf(its).getMembersList().contains(transport.self()))
+                        && !hasAGateway(directory, building));
+    }
+
+    static boolean hasAGateway(Directory directory, String building) {
+        return directory.getCellsList().stream()
+                .anyMatch(cell -> cell.getBuildingsList().contains(building));
     }
 
     private boolean confirms(GatewayDirectory kept) {
@@ -94,6 +168,7 @@ public final class GatewayService {
             } else if (!isOursAlone && isNewer) {
                 testimony.noteDeparture(gateway, shard);
             }
+            testimony.noteAGatewayOf(shard.getBuilding());
         }
     }
 

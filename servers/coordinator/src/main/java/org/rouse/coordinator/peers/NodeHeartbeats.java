@@ -66,6 +66,7 @@ public final class NodeHeartbeats {
     private final GuardedTransport transport;
     private final LeaderEligibility fitness;
     private final HeartbeatHub hub;
+    private final WorkReports work;
     private final RelayedHeartbeats relayedHeartbeats = new RelayedHeartbeats();
     private final DirectoryDifferences differences = new DirectoryDifferences();
     private final Map<String, Long> visitsEndUs = new TreeMap<>();
@@ -128,7 +129,14 @@ public final class NodeHeartbeats {
     }
 
     /** {@code loops} are the ones that do the work. */
-    public NodeHeartbeats(Loop loop, List<Loop> loops, LongSupplier machineUs, GuardedTransport transport, Node node) {
+    public NodeHeartbeats(
+            Loop loop,
+            List<Loop> loops,
+            LongSupplier machineUs,
+            GuardedTransport transport,
+            WorkReports work,
+            Node node) {
+        this.work = work;
         this.transport = transport;
         this.loop = loop;
         fitness = new LeaderEligibility(transport, loops, machineUs, this::announce);
@@ -280,7 +288,21 @@ public final class NodeHeartbeats {
 
     /** Any thread may call it. */
     public void askToForce(String peer, String group) {
-        loop.execute(() -> post.send(peer, Gossip.newBuilder().setForce(group).build()));
+        loop.execute(() -> send(peer, Gossip.newBuilder().setForce(group).build()));
+    }
+
+    /** Tells the catalog's leader this node's marks ahead of the next heartbeat. Any thread may call it. */
+    public void reportWork() {
+        loop.execute(() -> {
+            String leader = node.catalogLeader();
+            if (leader != null && !leader.equals(self)) {
+                send(leader, Gossip.getDefaultInstance());
+            }
+        });
+    }
+
+    private void send(String peer, Gossip gossip) {
+        post.send(peer, peer.equals(self) ? gossip : work.addTo(gossip, peer));
     }
 
     /**
@@ -353,7 +375,7 @@ public final class NodeHeartbeats {
                         .addAllHung(node.hung()))
                 .build();
         mayAnnounceUs = loop.nowUs() + APART_US_A_GROUP * (own.getLeadsCount() + own.getLeaderlessCount() - FEW_GROUPS);
-        partners.forEach(peer -> post.send(peer, beat));
+        partners.forEach(peer -> send(peer, beat));
         up.put(self, beat.getHeartbeat());
         if (partners.size() < directory.getCoordinatorsCount()) {
             reachBeyondPartners(directory, beat, up.keySet());
@@ -364,7 +386,7 @@ public final class NodeHeartbeats {
         // Empty nodes that have yet to be added might otherwise found a cluster of their own.
         census.others().forEach((peer, theirs) -> {
             if (theirs.getDirectoryVersion() == 0 && !transport.isMember(peer)) {
-                post.send(peer, beat);
+                send(peer, beat);
             }
         });
     }
@@ -388,10 +410,10 @@ public final class NodeHeartbeats {
                     .filter(peer -> !up.contains(peer) && !partners.contains(peer))
                     .toList();
             for (int called = 0; called < Math.min(missed.size(), MISSED_CALLED_A_BEAT); called++) {
-                post.send(missed.get(Math.floorMod(missedTurn++, missed.size())), beat);
+                send(missed.get(Math.floorMod(missedTurn++, missed.size())), beat);
             }
         } else if (leader != null) {
-            post.send(
+            send(
                     leader,
                     beat.toBuilder().setNewsAfter(relayedHeartbeats.cursor()).build());
         }
@@ -401,14 +423,14 @@ public final class NodeHeartbeats {
         }
         visitsEndUs.values().removeIf(endUs -> endUs <= loop.nowUs());
         Gossip question = beat.toBuilder().setWantsAnswer(true).build();
-        visitsEndUs.keySet().forEach(peer -> post.send(peer, question));
+        visitsEndUs.keySet().forEach(peer -> send(peer, question));
     }
 
     private void answer(String from, Gossip gossip) {
         Heartbeat own = fresh(self, heard.get(self));
         if (gossip.hasNewsAfter() && heard.containsKey(from)) {
             askedAsHubUs = loop.nowUs();
-            post.send(
+            send(
                     from,
                     Gossip.newBuilder()
                             .setNews(hub.after(gossip.getNewsAfter()))
@@ -418,7 +440,7 @@ public final class NodeHeartbeats {
                 && transport.isMember(from)
                 && (gossip.getWantsAnswer()
                         || gossip.getHeartbeat().getDirectoryVersion() < own.getDirectoryVersion())) {
-            post.send(from, Gossip.newBuilder().setHeartbeat(own).build());
+            send(from, Gossip.newBuilder().setHeartbeat(own).build());
         }
     }
 
@@ -491,6 +513,7 @@ public final class NodeHeartbeats {
     }
 
     private void received(String from, Gossip gossip) {
+        work.hear(from, gossip, node.directory().getCluster());
         if (gossip.hasHeartbeat()) {
             heardBeat(from, gossip.getHeartbeat());
             answer(from, gossip);
@@ -502,7 +525,7 @@ public final class NodeHeartbeats {
             follow(directory);
             DirectoryDifference difference = differences.since(gossip.getHeldVersion());
             Gossip.Builder answer = Gossip.newBuilder();
-            post.send(
+            send(
                     from,
                     (difference == null ? answer.setDirectory(directory) : answer.setDifference(difference)).build());
         } else if (gossip.hasForce() && heartbeat(from) != null) {
@@ -546,7 +569,7 @@ public final class NodeHeartbeats {
             fetchingFrom = from;
             heldWhenFetching = own;
             mayFetchUs = loop.nowUs() + BEAT_US;
-            post.send(
+            send(
                     from,
                     Gossip.newBuilder()
                             .setSendDirectory(true)

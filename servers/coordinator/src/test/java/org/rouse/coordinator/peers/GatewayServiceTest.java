@@ -35,6 +35,7 @@ class GatewayServiceTest {
                 new VirtualClock(0),
                 new GuardedTransport(transport, node -> false),
                 new Testimony("coordinator-1", building -> {}),
+                new WorkReports((peer, mark) -> {}),
                 () -> {
                     throw new AssertionError("the rest of the node does not exist yet");
                 },

@@ -14,9 +14,9 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "vouch",
         description =
-                "Let a site's only coordinator serve a building though neither its line nor a gateway can vouch for its disk.",
+                "Let a site's only coordinator serve a building though neither its line nor a gateway can vouch for its disk, or one has seen later commits.",
         footer =
-                "%nIf the disk is a copy from before the building was moved away, what it commits is lost when the line returns.")
+                "%nIf the disk is a copy from before the building was moved away, what it commits is lost when the line returns.%nIf it lacks later commits, those are lost: start a new epoch with pause, and check the bags.")
 @SuppressWarnings("NullAway.Init")
 public final class VouchCommand implements Callable<Integer> {
     @Parameters(paramLabel = "BUILDING")

@@ -1,0 +1,194 @@
+package org.rouse.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.WorkMarks;
+import org.rouse.messages.proto.AskDirectory;
+import org.rouse.messages.proto.GatewayDirectory;
+import org.rouse.messages.proto.WorkMark;
+import org.rouse.replication.disk.simulated.SimulatedDisk;
+
+/** only-replica-goes-back-unnoticed: a site's only coordinator starts on an earlier disk, and its building has not moved. */
+class LaterWorkTest {
+    private static final String GATEWAY = "b1/gw";
+    private static final String MAILBOX = "directory";
+
+    private final MovingBuilding clinic = new MovingBuilding(List.of("/", "/", "/", "north/"), "north,1");
+    private final TestOperator operator = clinic.operator;
+    private GatewayDirectory newest = GatewayDirectory.getDefaultInstance();
+    private @Nullable WorkMark seen;
+    private boolean isGatewayUp = true;
+
+    @Test
+    void theLineSpeaksAgainstADiskThatLacksItsLastCommit() {
+        startOn(diskBeforeACommit());
+
+        assertThat(refusal()).contains("coordinator-1 has seen commits", "rouse vouch b1");
+        assertThat(clinic.cluster.status(4).buildings().get(0).toString()).contains("has seen commits");
+    }
+
+    @Test
+    void aGatewaySpeaksAgainstItWithTheLineDown() {
+        startAGateway();
+        clinic.cluster.linesDown.add("north");
+        startOn(diskBeforeACommit());
+
+        assertThat(refusal()).contains("b1/gw has seen commits");
+    }
+
+    @Test
+    void aLineThatMissedTheCommitIsNotBelievedBeforeTheGatewayIsHeard() {
+        startAGateway();
+        clinic.cluster.linesDown.add("north");
+        SimulatedDisk earlier = diskBeforeACommit();
+        isGatewayUp = false;
+        clinic.cluster.linesDown.clear();
+        startOn(earlier);
+        operator.waitS(1);
+        var answer = clinic.cluster.submit(4, "b1", "early", "put b1/notes (1)");
+        operator.waitS(1);
+        isGatewayUp = true;
+
+        assertThat(TestOperator.isCommitted(clinic.cluster.await(answer))).isFalse();
+    }
+
+    @Test
+    void aWitnessThatIsHeardLateStopsTheBuilding() {
+        SimulatedDisk earlier = diskBeforeACommit();
+        clinic.cluster.linesDown.add("north");
+        startOn(earlier);
+        clinic.cluster.places.remove(GATEWAY);
+        startAGateway();
+        operator.commit(4, "b1", "unknowing");
+
+        clinic.cluster.linesDown.clear();
+
+        assertThat(refusal()).contains("has seen commits");
+    }
+
+    @Test
+    void theLatestDiskServesAgainAfterAnEarlierOneWasTried() {
+        SimulatedDisk earlier = diskBeforeACommit();
+        SimulatedDisk latest = clinic.cluster.disk(4).copy();
+        startOn(earlier);
+        assertThat(refusal()).contains("has seen commits");
+
+        operator.kill(4);
+        startOn(latest);
+        operator.waitS(5);
+
+        assertThat(clinic.notes()).containsExactly("later");
+    }
+
+    @Test
+    void anOperatorOverridesTheWitnessesAndTheNextStartNeedsNone() {
+        startAGateway();
+        SimulatedDisk earlier = clinic.cluster.disk(4).copy();
+        for (int life = 0; life < 3; life++) {
+            operator.restart(4);
+            operator.commit(4, "b1", "lost " + life);
+        }
+        operator.kill(4);
+        startOn(earlier);
+        assertThat(refusal()).contains("has seen commits");
+
+        clinic.cluster.await(clinic.cluster.node(4).vouchFor("b1", "ann"));
+        operator.commit(4, "b1", "vouched");
+        operator.waitS(1);
+        operator.restart(4);
+        operator.commit(4, "b1", "again");
+
+        assertThat(clinic.notes()).containsExactlyInAnyOrder("vouched", "again");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPowerCutAtAnyMomentOfACommitHoldsNothingUp(boolean isLineDown) {
+        startAGateway();
+        if (isLineDown) {
+            clinic.cluster.linesDown.add("north");
+        }
+        for (int cut = 0; cut < 20; cut++) {
+            var unused = clinic.cluster.submit(4, "b1", "cut " + cut, "put b1/notes (1)");
+            operator.waitS(cut * 0.0005);
+            operator.kill(4);
+            operator.start(4);
+            clinic.cluster.runUntil(clinic.cluster.node(4)::hasRejoined, 5);
+            operator.commit(4, "b1", "after " + cut);
+        }
+    }
+
+    @Test
+    void aBuildingThatLeftAndCameBackStartsAgain() {
+        startAGateway();
+        operator.restart(4);
+        operator.commit(4, "b1", "first");
+        clinic.moveTo(",");
+        clinic.moveTo("north,1");
+        operator.commit(4, "b1", "second");
+        operator.restart(4);
+        operator.commit(4, "b1", "third");
+
+        assertThat(clinic.notes()).hasSize(3);
+    }
+
+    /** The node is killed soon after its answer, and before the next heartbeat is due. */
+    private SimulatedDisk diskBeforeACommit() {
+        SimulatedDisk earlier = clinic.cluster.disk(4).copy();
+        operator.commit(4, "b1", "later");
+        operator.waitS(0.05);
+        operator.kill(4);
+        return earlier;
+    }
+
+    private void startOn(SimulatedDisk disk) {
+        clinic.cluster.swapDisk(4, disk);
+        operator.start(4);
+    }
+
+    private String refusal() {
+        operator.waitS(20);
+        return operator.put(4, "b1", "refused").getUnavailable();
+    }
+
+    /** It has its directory from the data centres, and then moves to the site. */
+    private void startAGateway() {
+        TestCluster.Life gateway = clinic.cluster.connect(GATEWAY);
+        gateway.listen(MAILBOX, gateway, (from, bytes) -> hear(bytes));
+        gateway.send(TestCluster.name(1), MAILBOX, new byte[0]);
+        operator.waitS(1);
+        clinic.cluster.places.put(GATEWAY, clinic.cluster.places.get(TestCluster.name(4)));
+        remind(gateway);
+        operator.waitS(4);
+    }
+
+    private void hear(byte[] bytes) {
+        try {
+            GatewayDirectory told = GatewayDirectory.parseFrom(bytes);
+            newest = told.getVersion() > newest.getVersion() ? told : newest;
+            told.getWorkList().forEach(mark -> seen = WorkMarks.replaces(mark, seen) ? mark : seen);
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private void remind(TestCluster.Life gateway) {
+        AskDirectory.Builder word = AskDirectory.newBuilder()
+                .setVersion(newest.getVersion())
+                .setNewest(newest)
+                .setKeepsWork(true);
+        if (seen != null) {
+            word.addSeenWork(seen);
+        }
+        if (isGatewayUp) {
+            gateway.send(TestCluster.name(4), MAILBOX, word.build().toByteArray());
+        }
+        gateway.after(500_000, () -> remind(gateway));
+    }
+}
