@@ -432,6 +432,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A backup from just after an upgrade can restore other rules](bug-upgraded-backup-gains-a-rule.md)
 - [A restore fires a rule on another building's aggregate again](bug-restore-fires-a-far-aggregates-rule-again.md)
 - [A site's only coordinator served from an old disk when it heard nobody](bug-lone-old-disk-serves-a-moved-building.md)
+- [A site's only coordinator served from an old disk, if its building had not moved](bug-only-replica-goes-back-unnoticed.md)
 - [An old backup runs waiting stages at once](bug-old-backup-runs-stages-at-once.md)
 
 ### Batteries and pacing

@@ -24,7 +24,7 @@ No lesser command moved a latched output without naming the latch, and no latch 
 | An excursion of 2.5 s raised no alarm under a delay of 2 s, if it **began** while its gateway stood still for 1.1 s. | Mended. `FrozenNodesTest#anExcursionThatBeginsInAStandstillAndOutlastsItsDelayIsRaised` |
 | An edit that renamed a latched point of a radio device ended the latch, and neither `plan` nor `apply` said so. So did removing it, or changing its type. | Refused, as for a hold and for a move. `SiteEditTest#aLatchedPointGoesOrChangesItsKindOnlyAfterItsReset` |
 | The manual said that a latch keeps its rule's old name. It follows the rename. | The manual is mended. |
-| A site's only replica goes back to an old disk unnoticed. | Open. See below. |
+| A site's only replica goes back to an old disk unnoticed. | [Mended since](bug-only-replica-goes-back-unnoticed.md). See below. |
 | On 0.4.1, lesser puts beneath a hold moved a base value away from a `safety` put and back. The upgrade latches it. | Left. It is the safe side, and is listed. |
 | `why` of another building's rule calls its `rd` of a held output "met". The lines above give the hold as the cause. | Left. |
 

@@ -1,6 +1,6 @@
 """A site's only coordinator is put back to an earlier disk, with its line and its gateway up, and no building moved.
 
-Both vouch for it, and a token that was taken since is given out again. With --control it restarts on its own disk.
+A token that was taken since must not be given out again. With --control it restarts on its own disk.
 """
 import shutil
 import signal

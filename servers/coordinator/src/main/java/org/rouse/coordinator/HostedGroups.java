@@ -113,7 +113,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
                 named.resignIfRefuted();
             }
         });
-        work = new WorkReports(testimony::noteWork);
+        work = new WorkReports(disk, resources.standIn(), testimony::noteWork);
         peers = new NodeHeartbeats(
                 resources.standIn(), resources.loops(), resources.machineUs(), transport, work, this);
         reach = new SiteReach(self(), peers, loop);
@@ -154,6 +154,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
         try {
             first = Objects.requireNonNullElse(file.load(), founding);
             mark.load();
+            work.load();
         } catch (Disk.WriteException e) {
             listener.fatal(DirectoryFile.cannotWrite(e));
             return;

@@ -29,8 +29,19 @@ class LaterWorkTest {
     void theLineSpeaksAgainstADiskThatLacksItsLastCommit() {
         startOn(diskBeforeACommit());
 
-        assertThat(refusal()).contains("coordinator-1 has seen commits", "rouse vouch b1");
+        assertThat(refusal()).contains("has seen commits", "rouse vouch b1");
         assertThat(clinic.cluster.status(4).buildings().get(0).toString()).contains("has seen commits");
+    }
+
+    @Test
+    void theLineRemembersThroughAPowerCutOfAll() {
+        SimulatedDisk earlier = diskBeforeACommit();
+        operator.waitS(6);
+        operator.kill(1, 2, 3);
+        operator.start(1, 2, 3);
+        startOn(earlier);
+
+        assertThat(refusal()).contains("has seen commits");
     }
 
     @Test
@@ -63,7 +74,6 @@ class LaterWorkTest {
         SimulatedDisk earlier = diskBeforeACommit();
         clinic.cluster.linesDown.add("north");
         startOn(earlier);
-        clinic.cluster.places.remove(GATEWAY);
         startAGateway();
         operator.commit(4, "b1", "unknowing");
 
@@ -127,6 +137,7 @@ class LaterWorkTest {
     @Test
     void aBuildingThatLeftAndCameBackStartsAgain() {
         startAGateway();
+        clinic.cluster.places.remove(GATEWAY);
         operator.restart(4);
         operator.commit(4, "b1", "first");
         clinic.moveTo(",");

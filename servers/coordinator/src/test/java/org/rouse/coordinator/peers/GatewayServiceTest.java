@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.rouse.messages.proto.AskDirectory;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
+import org.rouse.replication.disk.simulated.SimulatedDisk;
 
 class GatewayServiceTest {
     @Test
@@ -35,7 +37,10 @@ class GatewayServiceTest {
                 new VirtualClock(0),
                 new GuardedTransport(transport, node -> false),
                 new Testimony("coordinator-1", building -> {}),
-                new WorkReports((peer, mark) -> {}),
+                new WorkReports(
+                        new SimulatedDisk(new VirtualClock(0), new SplittableRandom(1)),
+                        new VirtualClock(0),
+                        (peer, mark) -> {}),
                 () -> {
                     throw new AssertionError("the rest of the node does not exist yet");
                 },
