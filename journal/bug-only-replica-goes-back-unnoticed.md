@@ -14,13 +14,15 @@ A witness keeps the latest, writes it to disk at most every 5 s, and tells it ba
 | And a building with no gateway? | The gateways that may vouch for it keep its marks too. |
 | What if the line knows less than a gateway? | A building with gateways waits for the first of them, for up to the 3 s that it would give its line. A later witness makes it resign. |
 | Could the old disk overwrite the evidence? | No. A witness takes a new life's mark only if that life began at or beyond the mark that it has. |
-| After `rouse vouch` or a forced recovery? | That life's marks replace any other, so the next start is not held up. A witness that misses that whole life can still object later, unless a new epoch has raised the term. |
+| After `rouse vouch`, a new epoch or a forced recovery? | That life's marks replace any other, so the next start is not held up. A witness that misses that whole life can still object later, and the operator then vouches once more. |
 
 | Passed over | Why |
 |---|---|
 | The term in the gateway's high-water marks | An image of a running node has the same term as the commits after it. |
 | Marks in heartbeats alone | They leave up to half a second unseen, and the case kills the node straight after its answer. |
 | Answering only once a witness has the mark | That is a second replica. A site would stop whenever its witnesses did, though its one disk is sound. |
+
+The first version did not count a new epoch. gateway-clings-to-a-lost-directory caught that: it follows the manual's steps for old disks, and its gateway then stopped the building.
 
 ## What no witness can know
 

@@ -373,10 +373,17 @@ final class Group {
             if (loneLog.isJudged() && held != null && held.members().size() > 1) {
                 loneLog.trust();
             }
-            if (membershipReconciler != null && isAloneAtASite()) {
+            boolean leadsAlone = membershipReconciler != null && isAloneAtASite();
+            long epoch = leadsAlone ? service.epochMark() : 0;
+            if (leadsAlone) {
                 reportSoon(term, index);
             }
             service.apply(index, term, entry);
+            // A new epoch gives up whatever the log has lost.
+            if (leadsAlone && service.epochMark() != epoch) {
+                loneLog.trust();
+                reportSoon(term, index);
+            }
             MembershipReconciler leading = membershipReconciler;
             if (leading != null) {
                 leading.applied();

@@ -12,7 +12,7 @@ import org.rouse.messages.proto.WorkMark;
  * One life of a member, as its witnesses are told of it while it holds a building alone at a site. Only the group's loop changes it.
  *
  * <p>It is judged by where its log ended when it started alone. A log that it began, had from other members, or was ordered to go on
- * from, is not judged.
+ * from, is not judged. Nor is one that has since begun a new epoch.
  */
 final class LoneLog {
     private final Testimony testimony;

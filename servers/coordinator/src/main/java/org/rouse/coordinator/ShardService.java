@@ -258,6 +258,11 @@ final class ShardService implements ReplicatedService {
     }
 
     @Override
+    public long epochMark() {
+        return shard.termOffset();
+    }
+
+    @Override
     public void startsEmpty() {
         history.clear();
         records.startAt(0, shard.loggedVersion(), shard::committed);

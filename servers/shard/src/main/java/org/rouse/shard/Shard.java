@@ -129,6 +129,11 @@ public final class Shard implements Replica.Machine {
         });
     }
 
+    /** It changes whenever an epoch begins. */
+    public long termOffset() {
+        return committedState.state().epoch().termOffset();
+    }
+
     /** The version of the site that is committed here. */
     public long installedVersion() {
         return installedPlan().getVersion();

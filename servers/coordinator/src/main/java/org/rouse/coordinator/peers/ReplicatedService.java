@@ -42,4 +42,9 @@ public interface ReplicatedService extends Replica.Machine, Service {
     default boolean drain() {
         return true;
     }
+
+    /** A number that changes whenever a building begins a new epoch. */
+    default long epochMark() {
+        return 0;
+    }
 }
