@@ -10,7 +10,7 @@ A witness keeps the latest, writes it to disk at most every 5 s, and tells it ba
 | Question | Answer |
 |---|---|
 | Why is an honest start never accused? | A mark names only an applied entry, and that has been synced. |
-| Who is told? | After each turn of commits, the gateway that was heard last, or the catalog's leader if none is up. The others get it with their next heartbeat. |
+| Who is told? | The catalog's leader and the gateway that was heard last, ahead of a turn's first answer and again after its last. The others get it with their next heartbeat. |
 | And a building with no gateway? | The gateways that may vouch for it keep its marks too. |
 | What if the line knows less than a gateway? | A building with gateways waits for the first of them, for up to the 3 s that it would give its line. A later witness makes it resign. |
 | Could the old disk overwrite the evidence? | No. A witness takes a new life's mark only if that life began at or beyond the mark that it has. |
@@ -23,6 +23,8 @@ A witness keeps the latest, writes it to disk at most every 5 s, and tells it ba
 | Answering only once a witness has the mark | That is a second replica. A site would stop whenever its witnesses did, though its one disk is sound. |
 
 The first version did not count a new epoch. gateway-clings-to-a-lost-directory caught that: it follows the manual's steps for old disks, and its gateway then stopped the building.
+
+It also told only one witness, and after the answer. The case failed once in two runs that way, since the node is killed straight after its answer and either witness may be heard first.
 
 ## What no witness can know
 

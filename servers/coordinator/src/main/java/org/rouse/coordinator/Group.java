@@ -60,7 +60,7 @@ final class Group {
     private long appliedBytes;
     private final long nonce;
     private volatile LoneLog loneLog;
-    private @Nullable WorkMark unreported;
+    private @Nullable WorkMark lastOfTurn;
 
     /** What the groups of one node share. {@code listed} are the coordinators that it was told of at its start. */
     record Node(
@@ -200,17 +200,20 @@ final class Group {
         return isAloneAtASite() ? loneLog.accuser() : null;
     }
 
-    /** The entries of one turn are reported together. */
-    private void reportSoon(long term, long index) {
-        if (unreported == null) {
+    /** The first entry of a turn is reported ahead of its answer, and the rest together. */
+    private void report(long term, long index) {
+        WorkMark mark = loneLog.markOf(term, index);
+        if (lastOfTurn == null) {
+            node.reporter.accept(mark);
             loop.execute(() -> {
-                if (membershipReconciler != null) {
-                    node.reporter.accept(requireNonNull(unreported));
+                WorkMark last = requireNonNull(lastOfTurn);
+                lastOfTurn = null;
+                if (membershipReconciler != null && !last.equals(mark)) {
+                    node.reporter.accept(last);
                 }
-                unreported = null;
             });
         }
-        unreported = loneLog.markOf(term, index);
+        lastOfTurn = mark;
     }
 
     /** Only on the loop. */
@@ -376,13 +379,13 @@ final class Group {
             boolean leadsAlone = membershipReconciler != null && isAloneAtASite();
             long epoch = leadsAlone ? service.epochMark() : 0;
             if (leadsAlone) {
-                reportSoon(term, index);
+                report(term, index);
             }
             service.apply(index, term, entry);
             // A new epoch gives up whatever the log has lost.
             if (leadsAlone && service.epochMark() != epoch) {
                 loneLog.trust();
-                reportSoon(term, index);
+                report(term, index);
             }
             MembershipReconciler leading = membershipReconciler;
             if (leading != null) {

@@ -197,13 +197,12 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
         return shared.testimony();
     }
 
-    /** One witness hears of each commit at once, and the rest with their next heartbeats. */
+    /** The line and one gateway hear of each commit at once, and other witnesses with their next heartbeats. */
     private void report(WorkMark reached) {
         WorkMark mark = reached.toBuilder().setCluster(directory.getCluster()).build();
         work.reached(mark);
-        if (!desk.tellAWitness(mark)) {
-            peers.reportWork();
-        }
+        peers.report(mark);
+        desk.tellAWitness(mark);
     }
 
     NodeAlarms alarms() {

@@ -20,21 +20,15 @@ import org.rouse.platform.Transport;
 
 /** Tells each gateway that asks about the cells that it serves or backs up, and about no others. */
 public final class GatewayService {
-    /** A gateway that is a witness speaks twice a second. */
-    private static final long WITNESS_GONE_US = 1_500_000;
-
-    private final Loop loop;
     private final GuardedTransport transport;
     private final WorkReports work;
-    private final Map<String, Heard> lastWitness = new ConcurrentHashMap<>();
+    private final Map<String, String> lastWitness = new ConcurrentHashMap<>();
     private final Map<String, List<GatewayDirectory.Cell>> cellsByGateway = new HashMap<>();
     private final Map<String, Placement> shards = new HashMap<>();
     private final Testimony testimony;
     private final BooleanSupplier isLatest;
     private final BooleanSupplier isUnvouched;
     private Directory directory = Directory.getDefaultInstance();
-
-    private record Heard(String gateway, long atUs) {}
 
     /** {@code isUnvouched} says whether the directory comes from a disk that still waits for a witness. */
     public GatewayService(
@@ -46,7 +40,6 @@ public final class GatewayService {
             BooleanSupplier isUnvouched) {
         this.isUnvouched = isUnvouched;
         this.isLatest = isLatest;
-        this.loop = loop;
         this.work = work;
         this.testimony = testimony;
         this.transport = transport;
@@ -91,14 +84,12 @@ public final class GatewayService {
         }
     }
 
-    /** Gives the mark to the building's witness that was heard last, and is false if none is up. Any thread may call it. */
-    public boolean tellAWitness(WorkMark mark) {
-        Heard last = lastWitness.get(mark.getBuilding());
-        if (last == null || loop.nowUs() - last.atUs >= WITNESS_GONE_US) {
-            return false;
+    /** Gives the mark to the building's witness that was heard last. Any thread may call it. */
+    public void tellAWitness(WorkMark mark) {
+        String gateway = lastWitness.get(mark.getBuilding());
+        if (gateway != null) {
+            tell(gateway, List.of(mark));
         }
-        tell(last.gateway, List.of(mark));
-        return true;
     }
 
     private void compareWork(String gateway, List<WorkMark> seen) {
@@ -112,7 +103,7 @@ public final class GatewayService {
         List<WorkMark> news = new ArrayList<>();
         for (WorkMark own : work.own()) {
             if (isAWitnessOf(gateway, own.getBuilding())) {
-                lastWitness.put(own.getBuilding(), new Heard(gateway, loop.nowUs()));
+                lastWitness.put(own.getBuilding(), gateway);
                 if (WorkMarks.replaces(own, kept.get(own.getBuilding()))) {
                     news.add(own);
                 }

@@ -22,6 +22,7 @@ import org.rouse.coordinator.proto.Lead;
 import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.messages.Release;
+import org.rouse.messages.proto.WorkMark;
 import org.rouse.platform.Loop;
 import org.rouse.replication.disk.Disk;
 import org.rouse.shard.state.Hashes;
@@ -291,14 +292,12 @@ public final class NodeHeartbeats {
         loop.execute(() -> send(peer, Gossip.newBuilder().setForce(group).build()));
     }
 
-    /** Tells the catalog's leader this node's marks ahead of the next heartbeat. Any thread may call it. */
-    public void reportWork() {
-        loop.execute(() -> {
-            String leader = node.catalogLeader();
-            if (leader != null && !leader.equals(self)) {
-                send(leader, Gossip.getDefaultInstance());
-            }
-        });
+    /** Gives the catalog's leader the mark at once. It is too small to go in pieces, so any thread may call this. */
+    public void report(WorkMark mark) {
+        String leader = node.catalogLeader();
+        if (leader != null && !leader.equals(self)) {
+            post.send(leader, Gossip.newBuilder().addOwnWork(mark).build());
+        }
     }
 
     private void send(String peer, Gossip gossip) {
