@@ -107,6 +107,11 @@ public final class Gateway {
         memory = new DirectoryMemory(loop, transport, stored, disk);
     }
 
+    /** After {@link #keepDirectory}, for how far it has seen a lone coordinator's log come. */
+    public void keepWork(byte[] stored, Consumer<byte[]> disk) {
+        memory.keepWork(stored, disk);
+    }
+
     public void start() {
         memory.actOnIt();
         transport.listen(Directory.MAILBOX, loop, this::receiveDirectory);

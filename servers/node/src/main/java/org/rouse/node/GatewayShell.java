@@ -121,6 +121,8 @@ public final class GatewayShell {
                 keepMarks(gateway, own, folder, marksDisk);
                 MarksFile directory = new MarksFile(own, directoryFileFor(credentials), marksDisk);
                 gateway.keepDirectory(directory.read(), directory::write);
+                MarksFile work = new MarksFile(own, "witness", marksDisk);
+                gateway.keepWork(work.read(), work::write);
                 gateway.host(new EquipmentHost(
                         transport.self(),
                         loop,

@@ -30,6 +30,7 @@ final class GatewayMachine extends SimulatedNode {
     private final Set<String> deadRadios = new HashSet<>();
     private byte[] marks = {};
     private byte[] directory = {};
+    private byte[] work = {};
 
     GatewayMachine(
             String name,
@@ -49,6 +50,7 @@ final class GatewayMachine extends SimulatedNode {
         Gateway gateway = program.apply(process, transport);
         gateway.keepMarks(marks, written -> marks = written);
         gateway.keepDirectory(directory, written -> directory = written);
+        gateway.keepWork(work, written -> work = written);
         for (SimulatedCell cell : cells) {
             SimulatedCell.Port port = cell.attach();
             ports.add(port);
@@ -121,5 +123,6 @@ final class GatewayMachine extends SimulatedNode {
     void wipeDisk() {
         marks = new byte[0];
         directory = new byte[0];
+        work = new byte[0];
     }
 }

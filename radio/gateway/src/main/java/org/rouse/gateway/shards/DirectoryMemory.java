@@ -11,6 +11,7 @@ import org.rouse.messages.WorkMarks;
 import org.rouse.messages.proto.AskDirectory;
 import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.messages.proto.KeptDirectory;
+import org.rouse.messages.proto.KeptWork;
 import org.rouse.messages.proto.ShardMembers;
 import org.rouse.messages.proto.WorkMark;
 import org.rouse.platform.Loop;
@@ -43,6 +44,7 @@ public final class DirectoryMemory {
     private KeptDirectory kept = KeptDirectory.getDefaultInstance();
     private Loop.Timer reminder = () -> {};
     private final Map<String, WorkMark> work = new TreeMap<>();
+    private Consumer<byte[]> workDisk = unkept -> {};
     private long mayWriteWorkUs;
     private boolean isWriteDue;
 
@@ -55,9 +57,20 @@ public final class DirectoryMemory {
         mayWriteWorkUs = startedUs;
         try {
             kept = KeptDirectory.parseFrom(stored);
-            kept.getWorkList().forEach(mark -> work.put(mark.getBuilding(), mark));
         } catch (InvalidProtocolBufferException e) {
             LOG.warn("The file with this gateway's last directory is damaged, and is begun afresh");
+        }
+    }
+
+    /** Marks change all the time, so they have a file of their own, whose damage cannot cost the directory. */
+    public void keepWork(byte[] stored, Consumer<byte[]> file) {
+        workDisk = file;
+        try {
+            KeptWork.parseFrom(stored).getMarksList().stream()
+                    .filter(mark -> mark.getCluster() == kept.getNewest().getCluster())
+                    .forEach(mark -> work.put(mark.getBuilding(), mark));
+        } catch (InvalidProtocolBufferException e) {
+            LOG.warn("The file with what this gateway has seen of its buildings' logs is damaged, and is begun afresh");
         }
     }
 
@@ -96,14 +109,10 @@ public final class DirectoryMemory {
             loop.after(Math.max(0, mayWriteWorkUs - loop.nowUs()), () -> {
                 isWriteDue = false;
                 mayWriteWorkUs = loop.nowUs() + WRITE_WORK_EVERY_US;
-                write();
+                workDisk.accept(
+                        KeptWork.newBuilder().addAllMarks(work.values()).build().toByteArray());
             });
         }
-    }
-
-    private void write() {
-        disk.accept(
-                kept.toBuilder().clearWork().addAllWork(work.values()).build().toByteArray());
     }
 
     /** Takes the word of a coordinator that has found a witness since it sent the directory that is kept. */
@@ -140,7 +149,7 @@ public final class DirectoryMemory {
                 .addAllLoneHosts(hosts.subList(Math.max(0, hosts.size() - MOST_LONE_HOSTS), hosts.size()))
                 .build();
         work.values().removeIf(mark -> mark.getCluster() != directory.getCluster());
-        write();
+        disk.accept(kept.toByteArray());
         actOnIt();
     }
 

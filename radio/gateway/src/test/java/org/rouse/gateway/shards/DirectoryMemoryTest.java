@@ -29,6 +29,7 @@ class DirectoryMemoryTest implements Transport {
     private Map<String, Integer> shunned = Map.of();
     private Receiver directories = (from, bytes) -> {};
     private byte[] disk = {};
+    private byte[] work = {};
     private List<WorkMark> toldWork = List.of();
 
     @Test
@@ -138,6 +139,7 @@ class DirectoryMemoryTest implements Transport {
         shunned = Map.of();
         Gateway gateway = new Gateway(clock, this, new SplittableRandom(1), List.of(CENTRE), Protocol.WAKE_AWARE);
         gateway.keepDirectory(disk, written -> disk = written);
+        gateway.keepWork(work, written -> work = written);
         gateway.start();
     }
 
