@@ -155,6 +155,7 @@ public final class GatewayService {
             }
             boolean isOursAlone = shard.getMembersList().equals(List.of(transport.self()));
             if (isOursAlone && !kept.getUnvouched()) {
+                testimony.withdrawDeparture(gateway, shard.getBuilding());
                 testimony.noteAgreement(shard.getBuilding(), isNewer);
             } else if (!isOursAlone && isNewer) {
                 testimony.noteDeparture(gateway, shard);

@@ -91,6 +91,11 @@ public final class Testimony {
         onWord.accept(shard.getBuilding());
     }
 
+    /** The gateway has given up a directory that the catalog has lost. Another that is still ahead says so again. */
+    void withdrawDeparture(String gateway, String building) {
+        departures.computeIfPresent(building, (any, known) -> known.gateway().equals(gateway) ? null : known);
+    }
+
     /** This node has a new directory. A gateway that is still ahead says so again. */
     void forgetDepartures() {
         departures.clear();
