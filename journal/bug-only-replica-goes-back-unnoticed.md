@@ -26,6 +26,8 @@ The first version did not count a new epoch. gateway-clings-to-a-lost-directory 
 
 It also told only one witness, and after the answer. The case failed once in two runs that way, since the node is killed straight after its answer and either witness may be heard first.
 
+That case then showed a second fault: a gateway that had given up a lost directory could not take back its word of a move, which stayed until the next directory. Its agreement now withdraws it.
+
 ## What no witness can know
 
 Work after the last mark that any witness heard and kept. Take two runs in which the line and the gateways are cut off from time T.
