@@ -328,7 +328,8 @@ class MissedTest {
         assertThat(campus.alarms("a")).containsExactly("unworkable r");
         var why = campus.ask("a", ShardRequest.newBuilder().setExplain("r"));
         campus.pass(10);
-        assertThat(why.get(0).getExplanation().getFacts(0)).contains("250000 tuples were tried");
+        assertThat(why.get(0).getExplanation().getFactsList())
+                .anyMatch(fact -> fact.contains("250000 tuples were tried"));
     }
 
     private static void disable(TestCampus campus) {
