@@ -144,8 +144,10 @@ final class AmbiguousMatches {
         }
         for (long atUs : alternatives.isEmpty() ? Set.<Long>of() : timeline.truth.times(sinceUs, untilUs)) {
             if (timeline.matchAt(atUs) == null) {
-                Predicate<LineHistory> isUnknown =
-                        track -> track.isUnheardAt(atUs) || track.isBlindAt(atUs) || track.mayHoldEarlyAt(atUs);
+                Predicate<LineHistory> isUnknown = track -> track.isUnheardAt(atUs)
+                        || track.isBlindAt(atUs)
+                        || track.isUnfollowedAt(atUs)
+                        || track.mayHoldEarlyAt(atUs);
                 if (!timeline.truth.mayHold(atUs, isUnknown)) {
                     return List.of();
                 }

@@ -208,9 +208,18 @@ final class LineHistory {
 
     /** A sensor tells of its boot before it tells of its reading, so the step between the two is as blind as the gap. */
     boolean isBlindAt(long atUs) {
+        return isInGapAt(Watch.BLIND, atUs);
+    }
+
+    /** A sensor that joins again after a pause tells only what it shows then. */
+    boolean isUnfollowedAt(long atUs) {
+        return isInGapAt(Watch.UNFOLLOWED, atUs);
+    }
+
+    private boolean isInGapAt(Watch gap, long atUs) {
         Step step = at(atUs);
-        return step.watch == Watch.BLIND
-                || (at(step.atUs - 1).watch == Watch.BLIND
+        return step.watch == gap
+                || (at(step.atUs - 1).watch == gap
                         && (isUnheardAt(step.atUs + MatchTimeline.BLUR_US)
                                 || at(step.atUs + MatchTimeline.BLUR_US).atUs > step.atUs));
     }

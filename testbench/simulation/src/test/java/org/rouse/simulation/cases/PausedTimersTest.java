@@ -131,6 +131,19 @@ class PausedTimersTest {
     }
 
     @Test
+    void aMatchThatAnAlternativeMayHaveCarriedBeforeItJoinedAgainHasNoUnmarkedRepeat() {
+        Stage stage = room("when; rd a/x (\"v\", > 0); or a/y (\"v\", > 0)")
+                .fault("at: 19s, do: kill, target: device a/y, for: 37s")
+                .at(20_000, PausedTimersTest::pause)
+                .at(26_000, PausedTimersTest::resume)
+                .sample(35_000, "a/x", 1, "")
+                .sample(48_000, "a/y", 1, "")
+                .sample(54_000, "a/x", 0, "");
+
+        assertThat(stories(stage)).containsExactly("committed", "may be a repeat [a/y]");
+    }
+
+    @Test
     void anEditBlamesNoHealthySensorThatWasYetToBeAsked() {
         Stage stage = room("when; rd a/x (\"v\", > 0); or a/y (\"v\", > 0)")
                 .at(14_000, PausedTimersTest::disable)
