@@ -101,7 +101,7 @@ final class MissRecorder {
         if (!mayProlong(match).isEmpty()) {
             return LineHistory.EVER_US;
         }
-        long fromUs = Long.MAX_VALUE;
+        long fromUs = dwellUs > 0 && timeline.beganBeforeItsRule(match) ? match.beginUs() : Long.MAX_VALUE;
         for (LineHistory track : dwellUs == 0 || history.wasOwed(match) ? List.<LineHistory>of() : timeline.tracks) {
             Step gap = gapBefore(track, match);
             if (gap != null) {

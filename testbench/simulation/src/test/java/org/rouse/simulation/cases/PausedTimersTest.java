@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.recovery.RecoveryOrders;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.record.FaultLine;
@@ -154,6 +155,32 @@ class PausedTimersTest {
         assertThat(stage.play(120).attempts("purge"))
                 .isNotEmpty()
                 .allMatch(attempt -> attempt.doubt().unheard().isEmpty());
+    }
+
+    @Test
+    void aMatchFromBeforeAnEditIsOnRecordThoughItEndsOnlyAfterItsReadingHasCome() {
+        Stage stage = room("when for 10s; rd a/x (\"v\", ?x > 0)")
+                .fault("at: 3s, do: jam, target: device a/x, for: 35s")
+                .sample(12_000, "a/x", 2, "")
+                .at(33_000, this::edit)
+                .sample(38_300, "a/x", 3, "")
+                .sample(42_000, "a/x", 0, "");
+
+        assertThat(stories(stage)).containsExactly("may have missed [a/x]");
+    }
+
+    @Test
+    @KnownBug(name = "failover-forgets-a-match-from-before-an-edit", failsWith = "no-silent-miss")
+    void aMatchFromBeforeAnEditIsOnRecordThoughItEndsUnderTheNextLeader() {
+        Stage stage = room("when for 16s; rd a/x (\"v\", ?x > 0)")
+                .fault("at: 3s, do: jam, target: device a/x, for: 35s")
+                .sample(12_000, "a/x", 2, "")
+                .at(33_000, this::edit)
+                .sample(38_300, "a/x", 3, "")
+                .fault("at: 42s, do: kill, target: leader a, for: 5s")
+                .sample(47_000, "a/x", 0, "");
+
+        assertThat(stories(stage)).containsExactly("may have missed [a/x]");
     }
 
     private Stage editedWhileUnheard(String alsoWhen, int endsMs, boolean failsOver) {
