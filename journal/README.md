@@ -704,6 +704,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [An alternative that joined late after a pause made an unmarked repeat](bug-late-join-hides-a-carrier.md)
 - [A match from before an edit had no record if it outlasted its late reading](bug-lasting-match-forgets-its-edit.md)
 - [A new leader forgets that a match began before an edit](bug-failover-forgets-a-match-from-before-an-edit.md)
+- [An edit shuffled one sensor's late readings, and made a false miss](bug-edit-shuffles-late-readings.md)
+- [An edit lines up the late readings of two sensors](bug-edit-lines-up-two-late-sensors.md)
 - [The restart of one alternative raised a doubt](bug-restart-of-one-alternative-raises-a-doubt.md)
 - [A rule saw a new reading beside an aggregate of the old one](bug-rule-sees-a-reading-before-its-aggregate.md)
 - [A skipped hour lost a `when for`](bug-skipped-hour-loses-a-when-for.md)

@@ -427,6 +427,12 @@ final class MatchTimeline {
         boolean predatesTheRule = changedUs != null
                 && changedUs < startUs
                 && !context.plan().stores().contains(sight.changed);
+        for (LineHistory track : predatesTheRule ? tracks : List.<LineHistory>of()) {
+            // All such readings are put just after the start, and those of one bag must keep their order there.
+            if (track.bag().equals(sight.changed)) {
+                atUs = Math.max(atUs, track.last().atUs() + 1);
+            }
+        }
         if (changedUs != null && changedUs < atUs && (followsAGuess || predatesTheRule) && !isGuess) {
             ownTimesUs.put(atUs, changedUs);
         } else if (changedUs != null && changedUs >= context.steadyUs() && isGuess) {

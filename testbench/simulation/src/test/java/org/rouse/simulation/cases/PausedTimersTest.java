@@ -114,6 +114,39 @@ class PausedTimersTest {
     }
 
     @Test
+    void readingsOfTwoPointsFromBeforeAnEditKeepTheirOrder() {
+        Stage stage = room("when; rd a/x (\"v\", > 0); rd a/x (\"w\", > 0)")
+                .withSensor("a/x", "w")
+                .fault("at: 5s, do: jam, target: device a/x, for: 35s")
+                .sample(12_000, "a/x", "w", 1)
+                .sample(14_000, "a/x", "v", 1)
+                .sample(16_000, "a/x", "v", 0)
+                .sample(18_000, "a/x", "w", 0)
+                .sample(20_000, "a/x", "w", 1)
+                .sample(22_000, "a/x", "w", 0)
+                .sample(24_000, "a/x", "v", 1)
+                .sample(26_000, "a/x", "v", 0)
+                .at(33_000, this::edit);
+
+        assertThat(stories(stage)).containsExactly("missed");
+    }
+
+    @Test
+    @KnownBug(name = "edit-lines-up-two-late-sensors", failsWith = "no-false-miss")
+    void readingsOfTwoSensorsFromBeforeAnEditMakeNoFalseMiss() {
+        Stage stage = room("when; rd a/x (\"v\", > 0); rd a/y (\"v\", > 0)")
+                .fault("at: 5s, do: jam, target: device a/x, for: 35s")
+                .fault("at: 5s, do: jam, target: device a/y, for: 35s")
+                .sample(12_000, "a/y", 1, "")
+                .sample(14_000, "a/y", 0, "")
+                .sample(24_000, "a/x", 1, "")
+                .sample(26_000, "a/x", 0, "")
+                .at(33_000, this::edit);
+
+        assertThat(stories(stage)).doesNotContain("missed");
+    }
+
+    @Test
     void aMatchThatAnUnpoweredAlternativeCarriedIntoAPauseHasNoUnmarkedRepeat() {
         Stage stage = room("when; rd a/x (\"v\", > 0); or a/y (\"v\", > 0)")
                 .fault("at: 10s, do: jam, target: device a/y, for: 46s")
