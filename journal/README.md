@@ -511,6 +511,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A commit passed over another's hold behind its own timed one](bug-own-timed-hold-hides-an-older-hold.md)
 - [A power cut just after acting restarted a long hold](bug-power-cut-after-acting-restarts-a-long-hold.md)
 - [A device's power cut hid its last commands](bug-power-cut-hides-commands.md)
+- [A start that waited for another building committed in a breach](bug-promised-start-outruns-an-exempt-rule.md)
 - [A client's put left a pump running against a closed valve](bug-put-under-exempt-hold-breaks-interlock.md)
 - [A queued event undid a `safety` put that committed with the firing before it](bug-queued-match-ties-with-a-safety-put.md)
 - [A device that joined again overran a long hold](bug-rejoined-device-overruns-a-long-hold.md)

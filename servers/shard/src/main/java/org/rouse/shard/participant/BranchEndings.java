@@ -18,6 +18,7 @@ final class BranchEndings {
     private final ChainLimits chains;
     private final PointReservations promises;
     private final HoldGuard holdGuard;
+    private final InterlockGuard interlockGuard;
     private final Searches searches;
     private final WideRounds wideRounds;
     private final PartEndings parts;
@@ -40,6 +41,7 @@ final class BranchEndings {
             ChainLimits chains,
             PointReservations promises,
             HoldGuard holdGuard,
+            InterlockGuard interlockGuard,
             Searches searches,
             WideRounds wideRounds,
             PartEndings parts,
@@ -50,6 +52,7 @@ final class BranchEndings {
         this.chains = chains;
         this.promises = promises;
         this.holdGuard = holdGuard;
+        this.interlockGuard = interlockGuard;
         this.searches = searches;
         this.wideRounds = wideRounds;
         this.parts = parts;
@@ -72,7 +75,7 @@ final class BranchEndings {
         resolve(branch, true);
         promises.committed(branch);
         holdGuard.committed(branch);
-        InterlockGuard.committed(branch, context);
+        interlockGuard.committed(branch);
         for (Branch successor : List.copyOf(branch.successors)) {
             successor.predecessors.remove(branch);
             successor.restsOn.remove(branch);
