@@ -967,6 +967,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 
 - [One cell's record ran 17 ms ahead of the others](bug-bench-clock-read-twice.md)
 - [The test bench's rollback made a disk that never was (fixed)](bug-bench-rollback-tears-the-disk.md)
+- [The check `one-result` refuses `superseded` for a rule that an edit added](bug-check-refuses-an-added-rules-superseded.md)
 - [Two checks misjudged commits that waited in a starved log](bug-checks-misjudge-a-starved-log.md)
 - [The check on missed matches saw too much, and too little](bug-checks-raise-false-alarms.md)
 - [`fresh-votes` took a sample within the deadband for a contradiction](bug-deadband-check-sees-a-wipe-as-a-contradiction.md)
