@@ -836,6 +836,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [One room holds a majority](bug-one-room-holds-a-majority.md)
 - [An overloaded leader did less (partly open)](bug-overloaded-leader-does-less.md)
 - [A coordinator that was paused for 11 minutes committed commands a second time](bug-paused-coordinator-commits-a-command-twice.md)
+- [Four of five waited for the fifth, whose log had once been empty](bug-recovery-waits-for-a-once-empty-member.md)
 - [On a busy machine a coordinator can take over 5 s to rejoin](bug-rejoin-by-snapshots-is-slow.md)
 - [A removed coordinator went on listing itself](bug-removed-node-is-never-told.md)
 - [`member add` and `apply` moved replicas to a dead coordinator](bug-replicas-move-to-a-dead-node.md)

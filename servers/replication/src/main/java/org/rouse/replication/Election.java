@@ -58,7 +58,7 @@ final class Election {
 
     /** Those of them whose logs are as new as this one. */
     private final Set<String> level = new HashSet<>();
-    /** The voters whose last answer showed an empty log. */
+    /** The voters whose last answer since there was a leader showed an empty log. */
     private final Set<String> empty = new HashSet<>();
 
     private final TreeMap<String, Long> answeredUs = new TreeMap<>();
@@ -116,6 +116,7 @@ final class Election {
 
     void leaderWasAlive(long atUs) {
         ask = null;
+        empty.clear();
         tooSoon = null;
         recoverableSinceUs = NEVER;
         quorateUs = Long.MIN_VALUE;
