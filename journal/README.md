@@ -178,6 +178,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Are the tests that 0.5.0 changed as strict as before?](changed-tests-reviewed.md)
 - [Two checks for what a leader keeps to itself](two-checks-of-the-shard.md)
 - [An attempt to break the latch, and a second look at three limits](breaking-the-latch.md)
+- [Closing the wrong answers of 0.4.1](closing-the-wrong-answers.md)
 
 ### Measuring
 
