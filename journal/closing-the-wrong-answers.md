@@ -17,6 +17,8 @@ Every entry of the closed list is mended, or is a limit on whose safe side Rouse
 - Limits whose argument nobody else has tried to break: [work that no witness heard](bug-only-replica-goes-back-unnoticed.md), [a fourth undeclared number](alarm-names.md), and those that remain for [Modbus](accounting-for-registers.md) and [MQTT](mqtt-reports-go-by-their-time.md).
 - A BACnet retransmission after its answer runs again. A wipe or a pause drops events, with an alarm.
 - One passing fault test became an expected failure, and [its review](changed-tests-reviewed.md) did not accept that: seed 8820023 in `WideRulesTest`. That page lists other tests that are weaker than they were.
+- A second did too, with no review: seed 3 of `ShortOfAirtimeTest`'s smoke alarm on 90 dampers. Of 60 seeds, 4 are late on 0.4.1 and 5 now. Answering unmarked frames in more copies served it, but failed `FieldTest` or `WideRulesTest`.
+  The untried fix is at the gateway, which speaks unmarked from a welcome until it hears the device, so that a command meanwhile is lost.
 - [Breaking on real processes](breaking-the-latch.md) covered the latch, held reads, alarms and the lone coordinator. It did not cover wired equipment, MQTT, the console, marks or the witnesses of later work.
 - Nodes of 0.3.0 and 0.4.0 are not yet refused beside this release, though the manual forbids them. Their gates are still in the code.
 - The shard has grown from 53,220 lines to over 55,000.
@@ -50,4 +52,4 @@ The medians agree. The worst run of each waited longest for its host. Three runs
 ## Runs of the promise check
 
 [Seven runs](latch-check-confirmed.md#runs) were made while the fixes were merged. One failed `rejoins-in-time` on saturated cores, and one failed as it should before the fix for the order of events.
-CI's run passed 54 of 54 before the last fixes, twice, the second time at `add8ab297`.
+CI's run passed 54 of 54 three times: twice before the last fixes, and at `f77d3a26b`, after them.
