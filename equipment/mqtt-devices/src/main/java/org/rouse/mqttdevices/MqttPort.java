@@ -44,7 +44,7 @@ final class MqttPort implements Port {
     private final Loop loop;
     private final DeviceReports reports;
     private final Runnable unfollow;
-    private final SentCommands sent = new SentCommands();
+    private final PublishedCommands sent = new PublishedCommands();
     private final Map<String, Long> complainedUs = new HashMap<>();
     private final ReportQueue queue = new ReportQueue();
     /** What each sensor will show once the queue has been taken. */
@@ -96,7 +96,7 @@ final class MqttPort implements Port {
                 ? Optional.of(new NotSent())
                 : link.outage().map(Unanswered::new);
         boolean isRepeat = sent.isAwaited(point, value);
-        SentCommands.Way way = new SentCommands.Way(
+        PublishedCommands.Way way = new PublishedCommands.Way(
                 link.connection(), kind == MqttBridge.ZIGBEE2MQTT ? zigbee.announcements(spec.getStateTopic()) : 0);
         if (unsent.isPresent() || !sent.send(point, value, way, reports.count())) {
             loop.execute(() -> answer(request, then, unsent.orElse(new Accepted(true))));

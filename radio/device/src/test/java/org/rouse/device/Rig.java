@@ -15,13 +15,13 @@ import org.rouse.tuples.Value;
 import org.rouse.wire.Brief;
 import org.rouse.wire.CellSecret;
 import org.rouse.wire.Cover;
+import org.rouse.wire.DeviceLife;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.DownlinkPacker;
 import org.rouse.wire.Fragments;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayLink;
 import org.rouse.wire.Hints;
-import org.rouse.wire.Life;
 import org.rouse.wire.OfferClock;
 import org.rouse.wire.Op;
 import org.rouse.wire.ShortUplink;
@@ -68,7 +68,7 @@ final class Rig {
     /** Of its last frame. */
     int mark;
 
-    private Life life = Life.UNKNOWN;
+    private DeviceLife life = DeviceLife.UNKNOWN;
     private long newestSample;
     private long newestNumber;
 
@@ -139,7 +139,7 @@ final class Rig {
         tell(new Downlink.Challenge(ME, nonce, 77));
         assertThat(last(Uplink.Join.class).token()).isEqualTo(77);
         Downlink welcome = new Downlink.Welcome(ME, nonce, ++incarnation, floor, List.of(3), tuples);
-        life = new Life(incarnation, nonce, true);
+        life = new DeviceLife(incarnation, nonce, true);
         Fragments.split(welcome).forEach(this::tell);
         board.runMs(150);
         return welcome;

@@ -36,12 +36,12 @@ import org.rouse.site.Point;
 import org.rouse.site.SiteDevice;
 import org.rouse.tuples.Value;
 import org.rouse.wire.CellSecret;
+import org.rouse.wire.DeviceLife;
 import org.rouse.wire.DeviceLink;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayRadio;
 import org.rouse.wire.HardwareId;
-import org.rouse.wire.Life;
 import org.rouse.wire.OlderFirmware;
 import org.rouse.wire.WakeAddress;
 
@@ -182,7 +182,7 @@ final class TestCell {
     List<Downlink> itemsOf(Frame frame, String device, int address) {
         DeviceLink link = linkOf(device);
         if (address == 0) {
-            link.setMark(Life.UNMARKED);
+            link.setMark(DeviceLife.UNMARKED);
         }
         return link.open(frame, address).map(DeviceLink.Received::items).orElse(List.of());
     }

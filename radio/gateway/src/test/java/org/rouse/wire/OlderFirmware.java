@@ -32,7 +32,7 @@ public final class OlderFirmware {
             long drawn = new ByteReader(clear).fixed(Long.BYTES);
             byte[] plain = own.open(Nonces.join(VERSION, drawn, frame.counter()), frame, Long.BYTES, NOTHING)
                     .orElseThrow();
-            mark = Life.UNMARKED;
+            mark = DeviceLife.UNMARKED;
             byte[] nonce = Nonces.join(PREVIOUS_VERSION, drawn, frame.counter());
             return own.seal(nonce, frame.source(), frame.counter(), clear, plain, NOTHING);
         }
@@ -64,6 +64,6 @@ public final class OlderFirmware {
 
     private Frame seal(long hardwareId, long counter, byte[] plain) {
         return new UplinkCipher(new FrameCipher(secret.uplinkKey(hardwareId)), PREVIOUS_VERSION)
-                .seal(hardwareId, counter, plain, NOTHING, Life.UNMARKED);
+                .seal(hardwareId, counter, plain, NOTHING, DeviceLife.UNMARKED);
     }
 }

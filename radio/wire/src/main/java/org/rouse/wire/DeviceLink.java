@@ -25,7 +25,7 @@ public final class DeviceLink {
     private final RecentMarks recentMarks = new RecentMarks();
     private final Drops drops = new Drops();
 
-    private int mark = Life.UNMARKED;
+    private int mark = DeviceLife.UNMARKED;
     private long epoch;
     private ReplayWindow window = new ReplayWindow();
 
@@ -165,9 +165,9 @@ public final class DeviceLink {
         return items.stream().filter(item -> item.device() == Downlink.EVERYONE).toList();
     }
 
-    /** The mark of the {@link Life} that begins with a welcome for this nonce. */
+    /** The mark of the {@link DeviceLife} that begins with a welcome for this nonce. */
     public int markOf(long nonce) {
-        return Life.markOf(own, nonce);
+        return DeviceLife.markOf(own, nonce);
     }
 
     /** Seals and opens frames with this mark from now on. */

@@ -16,7 +16,7 @@ public final class GatewayLink {
     /** Of the radio protocol. */
     public static final int VERSION = 5;
 
-    /** A gateway serves firmware of this version too. It has no marks, so nothing tells one {@link Life} from another. */
+    /** A gateway serves firmware of this version too. It has no marks, so nothing tells one {@link DeviceLife} from another. */
     public static final int PREVIOUS_VERSION = 4;
 
     /** Those that are not served, but whose frames are told from forgeries. */
@@ -96,7 +96,7 @@ public final class GatewayLink {
         byte[] nonce = Nonces.addressee(items.version(), epoch, counter);
         IntUnaryOperator markAt =
                 address -> address == Downlink.EVERYONE || items.version() < Nonces.FIRST_MARKED_VERSION
-                        ? Life.UNMARKED
+                        ? DeviceLife.UNMARKED
                         : marks.applyAsInt(address);
         List<Integer> tags = new ArrayList<>();
         for (int address : TaggedItems.addresses(items.items())) {
@@ -117,7 +117,7 @@ public final class GatewayLink {
      * Nothing if the frame is forged, repeated, misread, malformed or of another life than the logged one with the same incarnation.
      * Its sender is remembered, so the caller passes only frames of the cell's devices.
      */
-    public Optional<Received> open(Frame frame, ShortUplink.Guess guess, Life life) {
+    public Optional<Received> open(Frame frame, ShortUplink.Guess guess, DeviceLife life) {
         Sender sender = senders.computeIfAbsent(frame.source(), this::newSender);
         try {
             return incarnation(frame) == 0 ? openJoin(sender, frame) : openJoined(sender, frame, guess, life);
@@ -132,7 +132,7 @@ public final class GatewayLink {
         return sender == null ? 0 : sender.version;
     }
 
-    public int markOf(long hardwareId, Life life) {
+    public int markOf(long hardwareId, DeviceLife life) {
         return senders.computeIfAbsent(hardwareId, this::newSender).marks.of(life);
     }
 
@@ -157,7 +157,7 @@ public final class GatewayLink {
     /** What a frame says, and the mark that it bears, if it is of this version. */
     private record Reading(int version, Bytes plain, List<Uplink> meant, int mark) {}
 
-    private Optional<Received> openJoined(Sender sender, Frame frame, ShortUplink.Guess guess, Life life) {
+    private Optional<Received> openJoined(Sender sender, Frame frame, ShortUplink.Guess guess, DeviceLife life) {
         boolean isExact = HeardMarks.isExact(life, incarnation(frame));
         Reading current = null;
         boolean mayBeMisread = false;
@@ -169,7 +169,7 @@ public final class GatewayLink {
                     version, new Bytes(plain), meant, cipher.markOn(frame, plain, UplinkCodec.payload(meant)));
             if (version == VERSION
                     ? sender.marks.accepts(reading.mark, life, incarnation(frame))
-                    : reading.mark == Life.UNMARKED) {
+                    : reading.mark == DeviceLife.UNMARKED) {
                 return take(sender, frame, reading);
             }
             current = version == VERSION ? reading : current;
@@ -211,7 +211,7 @@ public final class GatewayLink {
                 Uplink join = new Uplink.Join(
                         joinNonce(frame), (int) in.fixed(4), in.natural(), in.hasMore() ? ValueCodec.read(in) : null);
                 return Optional.of(new Received(
-                        frame.source(), version, 0, Life.UNMARKED, frame.counter(), List.of(join), false, false));
+                        frame.source(), version, 0, DeviceLife.UNMARKED, frame.counter(), List.of(join), false, false));
             }
         }
         return reject(sender, frame, Cause.FORGED);

@@ -48,7 +48,7 @@ final class Nonces {
         return begin(version, JOIN).fixed(drawn, 8).fixed(count, 4).toArray();
     }
 
-    /** For the mark of a {@link Life}, which is never sent. */
+    /** For the mark of a {@link DeviceLife}, which is never sent. */
     static byte[] mark(long drawn) {
         return begin(FIRST_MARKED_VERSION, MARK).fixed(drawn, 8).fixed(0, 4).toArray();
     }

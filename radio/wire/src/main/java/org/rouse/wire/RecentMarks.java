@@ -1,7 +1,7 @@
 package org.rouse.wire;
 
 /**
- * Lets a blank device notice that it is sought under the mark of a {@link Life} that it has forgotten. Each tag that was made with its
+ * Lets a blank device notice that it is sought under the mark of a {@link DeviceLife} that it has forgotten. Each tag that was made with its
  * key gives away the same mark, and any other tag a random one.
  */
 final class RecentMarks {

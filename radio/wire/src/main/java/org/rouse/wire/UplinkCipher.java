@@ -29,7 +29,7 @@ final class UplinkCipher {
         return cipher.mask(Nonces.uplinkMask(version, frame.tag(), frame.counter()), frame.payload());
     }
 
-    /** The mark of the {@link Life} that made the frame. It is random if the frame is forged. */
+    /** The mark of the {@link DeviceLife} that made the frame. It is random if the frame is forged. */
     int markOn(Frame frame, byte[] plain, byte[] unsent) {
         return tag(frame.counter(), plain, unsent) ^ frame.tag();
     }
@@ -39,7 +39,7 @@ final class UplinkCipher {
         return version <= LAST_PLAIN_VERSION
                 ? cipher.open(Nonces.uplink(version, frame.counter()), frame, 0, NOTHING)
                         .isPresent()
-                : markOn(frame, peek(frame), NOTHING) == Life.UNMARKED;
+                : markOn(frame, peek(frame), NOTHING) == DeviceLife.UNMARKED;
     }
 
     private int tag(long counter, byte[] plain, byte[] unsent) {

@@ -14,8 +14,8 @@ class LifeTest {
     private static final CellSecret SECRET = new CellSecret(new byte[16]);
     private static final long ID = 11;
     private static final int ADDRESS = 3;
-    private static final Life OLD = new Life(1, 1_001, true);
-    private static final Life NEW = new Life(1, 2_002, true);
+    private static final DeviceLife OLD = new DeviceLife(1, 1_001, true);
+    private static final DeviceLife NEW = new DeviceLife(1, 2_002, true);
     private static final Downlink COMMIT = new Downlink.Commit(ADDRESS, 1, Downlink.Ack.NOW, null);
 
     private final GatewayLink gateway = new GatewayLink(SECRET, 0);
@@ -38,17 +38,17 @@ class LifeTest {
                         1L << DeviceLink.COUNT_BITS,
                         UplinkCodec.payload(List.of(new Uplink.Over(1))),
                         new byte[0],
-                        Life.UNMARKED);
+                        DeviceLife.UNMARKED);
 
         assertThat(gateway.open(recorded, Guessing.NOTHING, NEW)).isEmpty();
-        assertThat(gateway.open(recorded, Guessing.NOTHING, new Life(1, NEW.nonce(), false)))
+        assertThat(gateway.open(recorded, Guessing.NOTHING, new DeviceLife(1, NEW.nonce(), false)))
                 .isPresent();
     }
 
     @Test
     void aMarkThatWasLearntDoesNotOutlastTheNextJoin() {
-        hear(device(OLD), 1, 1, Life.UNKNOWN);
-        assertThat(hear(device(OLD), 1, 2, Life.UNKNOWN)).isPresent();
+        hear(device(OLD), 1, 1, DeviceLife.UNKNOWN);
+        assertThat(hear(device(OLD), 1, 2, DeviceLife.UNKNOWN)).isPresent();
 
         assertThat(hear(device(OLD), 1, 3, NEW)).isEmpty();
     }
@@ -68,7 +68,7 @@ class LifeTest {
 
         assertThat(device.open(say(new GatewayLink(SECRET, 0), 9, gateway.markOf(ID, OLD)), ADDRESS))
                 .isEmpty();
-        assertThat(device.open(say(new GatewayLink(SECRET, 0), 9, Life.UNMARKED), ADDRESS)
+        assertThat(device.open(say(new GatewayLink(SECRET, 0), 9, DeviceLife.UNMARKED), ADDRESS)
                         .orElseThrow()
                         .items())
                 .containsExactly(new Downlink.Ping(ADDRESS));
@@ -92,13 +92,13 @@ class LifeTest {
                 .containsExactly(new Downlink.Ping(ADDRESS));
     }
 
-    private static DeviceLink device(Life life) {
+    private static DeviceLink device(DeviceLife life) {
         DeviceLink link = new DeviceLink(ID, SECRET.keysOf(ID));
         link.setMark(link.markOf(life.nonce()));
         return link;
     }
 
-    private Optional<GatewayLink.Received> hear(DeviceLink device, int incarnation, long count, Life logged) {
+    private Optional<GatewayLink.Received> hear(DeviceLink device, int incarnation, long count, DeviceLife logged) {
         return gateway.open(
                 device.seal(incarnation, count, List.of(new Uplink.Over(1)), false), Guessing.NOTHING, logged);
     }

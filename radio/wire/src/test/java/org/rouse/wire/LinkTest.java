@@ -104,20 +104,20 @@ class LinkTest {
     @Test
     void anAuthenticFrameThatMakesNoSenseIsACountedDrop() {
         assertThat(open(new UplinkCipher(new FrameCipher(SECRET.uplinkKey(11)), Nonces.VERSION)
-                        .seal(11, 1 << 28, new byte[] {0x5f}, new byte[0], Life.UNMARKED)))
+                        .seal(11, 1 << 28, new byte[] {0x5f}, new byte[0], DeviceLife.UNMARKED)))
                 .isEmpty();
         assertThat(open(new Frame(11, 0, 0, new byte[3]))).isEmpty();
         assertThat(gateway.drops().count(Cause.MALFORMED)).isEqualTo(2);
     }
 
     private Optional<GatewayLink.Received> open(Frame frame) {
-        return gateway.open(frame, Guessing.NOTHING, Life.UNKNOWN);
+        return gateway.open(frame, Guessing.NOTHING, DeviceLife.UNKNOWN);
     }
 
     private Frame commit(int epoch) {
         DownlinkPacker packer = new DownlinkPacker();
         packer.add(new Downlink.Commit(3, 4, Downlink.Ack.NOW, null));
-        return gateway.seal(epoch, packer, address -> 11, any -> Life.UNMARKED);
+        return gateway.seal(epoch, packer, address -> 11, any -> DeviceLife.UNMARKED);
     }
 
     private static List<Frame> withEachBitFlipped(Frame frame) {

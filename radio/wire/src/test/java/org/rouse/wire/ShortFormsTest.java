@@ -74,13 +74,13 @@ class ShortFormsTest {
         Frame old = new Frame(
                 0x0011223344556677L, 0x20000005, 0x0d069c4e, HexFormat.of().parseHex("96c898"));
         GatewayLink gateway = new GatewayLink(new CellSecret(secret), 0);
-        assertThat(gateway.open(old, RIGHT, Life.UNKNOWN)).isEmpty();
+        assertThat(gateway.open(old, RIGHT, DeviceLife.UNKNOWN)).isEmpty();
         assertThat(gateway.drops().count(Drops.Cause.OTHER_VERSION)).isEqualTo(1);
         assertThat(gateway.drops().count(Drops.Cause.FORGED)).isZero();
         assertThat(gateway.versionOf(old.source())).isEqualTo(1);
     }
 
     private static Optional<List<Uplink>> open(Frame frame, Guessing guess) {
-        return new GatewayLink(SECRET, 0).open(frame, guess, Life.UNKNOWN).map(GatewayLink.Received::items);
+        return new GatewayLink(SECRET, 0).open(frame, guess, DeviceLife.UNKNOWN).map(GatewayLink.Received::items);
     }
 }

@@ -70,7 +70,7 @@ class StolenKeysTest {
     void aFrameOfThePreviousVersionIsNeverTaken() {
         DownlinkPacker older = new DownlinkPacker(Frame.MAX_PAYLOAD_BYTES, GatewayLink.PREVIOUS_VERSION);
         older.add(COMMIT);
-        Frame frame = gateway.seal(1, older, address -> address, any -> Life.UNMARKED);
+        Frame frame = gateway.seal(1, older, address -> address, any -> DeviceLife.UNMARKED);
 
         assertThat(victim.open(frame, VICTIM)).isEmpty();
         assertThat(victim.open(frame, BLANK)).isEmpty();
@@ -104,13 +104,13 @@ class StolenKeysTest {
         DownlinkPacker older = new DownlinkPacker(Frame.MAX_PAYLOAD_BYTES, GatewayLink.PREVIOUS_VERSION);
         older.add(new Downlink.Commit(3, 300, Downlink.Ack.LAZY, null));
 
-        assertThat(link.seal(7, older, address -> id, any -> Life.UNMARKED))
+        assertThat(link.seal(7, older, address -> id, any -> DeviceLife.UNMARKED))
                 .isEqualTo(new Frame(7, 1, 0x974b5722, hex.parseHex("754d73b6")));
         assertThat(List.of(
                         new Frame(id, 0x20000005, 0x94cbe14e, hex.parseHex("a81831")),
                         new Frame(id, 1, 0xec03507e, hex.parseHex("0102030405060708270558235785")),
                         new Frame(id, 0x20000006, 0x0890127c, hex.parseHex("da31"))))
-                .allMatch(frame -> link.open(frame, new Guessing(300, 1, 1_000, 100), Life.UNKNOWN)
+                .allMatch(frame -> link.open(frame, new Guessing(300, 1, 1_000, 100), DeviceLife.UNKNOWN)
                         .isPresent());
         assertThat(link.versionOf(id)).isEqualTo(GatewayLink.PREVIOUS_VERSION);
     }
@@ -123,7 +123,9 @@ class StolenKeysTest {
         GatewayLink link = new GatewayLink(new CellSecret(hex.parseHex("000102030405060708090a0b0c0d0e0f")), 0);
 
         assertThat(link.open(
-                        new Frame(id, 0x20000005, 0x7b3983b5, hex.parseHex("a97a3e")), Guessing.NOTHING, Life.UNKNOWN))
+                        new Frame(id, 0x20000005, 0x7b3983b5, hex.parseHex("a97a3e")),
+                        Guessing.NOTHING,
+                        DeviceLife.UNKNOWN))
                 .isEmpty();
         assertThat(link.versionOf(id)).isEqualTo(3);
     }
@@ -139,13 +141,13 @@ class StolenKeysTest {
                         new Frame(id, 0x20000005, 0xd311baeb, hex.parseHex("57f686")),
                         new Frame(id, 1, 0xe793b203, hex.parseHex("01020304050607087aabc43deeb0"))))
                 .allMatch(frame ->
-                        link.open(frame, Guessing.NOTHING, Life.UNKNOWN).isEmpty());
+                        link.open(frame, Guessing.NOTHING, DeviceLife.UNKNOWN).isEmpty());
         assertThat(link.drops().count(Drops.Cause.OTHER_VERSION)).isEqualTo(2);
         assertThat(link.versionOf(id)).isEqualTo(2);
     }
 
     private Frame genuine(Downlink... items) {
-        return gateway.seal(1, pack(items), address -> address, any -> Life.UNMARKED);
+        return gateway.seal(1, pack(items), address -> address, any -> DeviceLife.UNMARKED);
     }
 
     private Frame forged(int epoch, Downlink... items) {

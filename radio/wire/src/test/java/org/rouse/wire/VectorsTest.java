@@ -123,7 +123,7 @@ class VectorsTest {
                                 8,
                                 commit,
                                 address -> HARDWARE_ID + address - 3,
-                                address -> address == 3 ? mark : Life.UNMARKED));
+                                address -> address == 3 ? mark : DeviceLife.UNMARKED));
     }
 
     private static Downlink prepare(int device, long number, Op op) {

@@ -71,7 +71,7 @@ public final class SimulatedCampus implements Cluster {
     private final Recorder recorder;
     private final SimulatedNetwork network;
     private final SimulatedClient client;
-    private @Nullable Operator operator;
+    private @Nullable ResettingOperator operator;
     private final Map<String, CoordinatorMachine> coordinators = new LinkedHashMap<>();
     private final Map<String, GatewayMachine> gateways = new LinkedHashMap<>();
     private final Map<String, SimulatedCell> cells = new LinkedHashMap<>();
@@ -405,7 +405,7 @@ public final class SimulatedCampus implements Cluster {
     }
 
     /** From now on the operator hears every client's outcome. */
-    public void attend(Operator newOperator) {
+    public void attend(ResettingOperator newOperator) {
         operator = newOperator;
     }
 

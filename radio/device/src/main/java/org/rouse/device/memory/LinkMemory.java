@@ -1,12 +1,12 @@
 package org.rouse.device.memory;
 
 import java.util.List;
-import org.rouse.wire.Life;
+import org.rouse.wire.DeviceLife;
 
 /** What the radio link keeps across a power cut. */
 public final class LinkMemory {
     private long reservedCount;
-    private int mark = Life.UNMARKED;
+    private int mark = DeviceLife.UNMARKED;
     private Change.Grouped groups = new Change.Grouped(0, 0, List.of());
 
     public long reservedCount() {
@@ -34,7 +34,7 @@ public final class LinkMemory {
     /** A new incarnation begins. */
     void joined() {
         reservedCount = 0;
-        mark = Life.UNMARKED;
+        mark = DeviceLife.UNMARKED;
     }
 
     List<Change> checkpoint() {

@@ -9,8 +9,8 @@ import org.rouse.messages.proto.Prepare;
 import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.Vote;
 import org.rouse.messages.proto.Welcome;
+import org.rouse.wire.DeviceLife;
 import org.rouse.wire.Downlink;
-import org.rouse.wire.Life;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +48,7 @@ final class ShardItems {
         peer.toldHops = 0;
         peer.toldVersion = 0;
         peer.spoken.enrolled(member.getRadioVersion());
-        peer.mark.enrolled(new Life(member.getIncarnation(), member.getNonce(), member.getMarked()));
+        peer.mark.enrolled(new DeviceLife(member.getIncarnation(), member.getNonce(), member.getMarked()));
         peer.saidOver = false;
         for (Part part : peer.parts()) {
             part.orphaned |= !part.isOutcome();
@@ -208,7 +208,7 @@ final class ShardItems {
             peer.knowsGroups = true;
             peer.stamps.welcomed();
         }
-        peer.mark.welcomed(new Life(welcome.getIncarnation(), welcome.getNonce(), welcome.getMarked()));
+        peer.mark.welcomed(new DeviceLife(welcome.getIncarnation(), welcome.getNonce(), welcome.getMarked()));
         try {
             peer.joining.welcome(peer, MessageTranslator.welcome(peer, welcome, peer.floor));
         } catch (IllegalArgumentException e) {

@@ -25,7 +25,7 @@ final class RunnerLink implements AutoCloseable {
     private final MachineShare share;
     private final Recorder recorder;
     private final DatagramSocket socket = new DatagramSocket();
-    private final ClockBounds bounds = new ClockBounds();
+    private final HostClockBounds bounds = new HostClockBounds();
     private final long offsetUs;
     private volatile Cue cue = Cue.getDefaultInstance();
     private RecordLine.@Nullable Clock written;

@@ -40,7 +40,7 @@ class SeparateMachinesTest {
 
     @Test
     void theTrueOffsetLiesWithinTheUncertaintyOnLopsidedPathsAndDriftWidensIt() {
-        ClockBounds bounds = new ClockBounds();
+        HostClockBounds bounds = new HostClockBounds();
         bounds.add(0, 1_000_900, 1_000);
         bounds.add(5_000, 1_008_000, 8_200);
 

@@ -10,8 +10,8 @@ import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
 import org.rouse.scenario.generation.Dice;
-import org.rouse.simulation.Operator;
 import org.rouse.simulation.ResetOptions;
+import org.rouse.simulation.ResettingOperator;
 import org.rouse.simulation.SimulatedCampus;
 import org.rouse.simulation.Simulation;
 import org.rouse.site.SiteFiles;
@@ -23,7 +23,7 @@ public final class PlantTrial {
 
     private final Scenario scenario;
     private final long roundUs;
-    private final Operator operator;
+    private final ResettingOperator operator;
 
     public PlantTrial(long seed) {
         Dice dice = new Dice(seed);
@@ -34,7 +34,7 @@ public final class PlantTrial {
         List<Fault> faults = new PlantTroubles(dice.split(), lines, rules.names).faults;
         roundUs = dice.pick(List.of(11, 47)) * 1_000_000L;
         SiteFiles files = site.files(ResetOptions.addedTo(rules.text(), seed));
-        operator = new Operator(seed, request -> false, PlantTraffic.SPAN_MS * 1_500L);
+        operator = new ResettingOperator(seed, request -> false, PlantTraffic.SPAN_MS * 1_500L);
         scenario = new Scenario(
                 files,
                 SiteLoader.load(files),

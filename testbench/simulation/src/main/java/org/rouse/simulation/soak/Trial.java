@@ -13,8 +13,8 @@ import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
 import org.rouse.scenario.Stimulus;
 import org.rouse.scenario.generation.Dice;
-import org.rouse.simulation.Operator;
 import org.rouse.simulation.ResetOptions;
+import org.rouse.simulation.ResettingOperator;
 import org.rouse.simulation.SimulatedCampus;
 import org.rouse.simulation.Simulation;
 import org.rouse.site.Site;
@@ -23,7 +23,11 @@ import org.rouse.site.SiteLoader;
 
 /** All that one seed picks: some seconds of traffic and faults, and then a calm in which every device is probed. */
 record Trial(
-        Scenario drawn, Operator operator, Protocol protocol, LogSizes logSizes, Consumer<SimulatedCampus> mischief) {
+        Scenario drawn,
+        ResettingOperator operator,
+        Protocol protocol,
+        LogSizes logSizes,
+        Consumer<SimulatedCampus> mischief) {
     private static final List<LogSizes> SIZES = List.of(
             LogSizes.DEFAULT, new LogSizes(2_048, 4_000, 2_000, 4_096), new LogSizes(4_096, 16_000, 2_000, 16_384));
 
@@ -60,7 +64,7 @@ record Trial(
                 .withFaults(faults);
         return new Trial(
                 new Scenario(files, site, settings, randomSite.links(), stimuli, requests),
-                new Operator(seed, Recovery::isProbe, healed.toNanos() / 1000),
+                new ResettingOperator(seed, Recovery::isProbe, healed.toNanos() / 1000),
                 dice.chance(0.2) ? Protocol.TEXTBOOK : Protocol.WAKE_AWARE,
                 dice.pick(SIZES),
                 ((Consumer<SimulatedCampus>) mischief::begin)

@@ -8,7 +8,7 @@ import org.rouse.gateway.Protocol;
 import org.rouse.record.RunRecord;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
-import org.rouse.simulation.Operator;
+import org.rouse.simulation.ResettingOperator;
 import org.rouse.simulation.Simulation;
 import org.rouse.verification.Verifier;
 
@@ -23,7 +23,7 @@ class ShrunkSeedsTest {
     void aSensorOfTwoFightingRulesServesClientsUntilItsAccountIsEmpty() {
         for (long seed = 1; seed <= STREAMS; seed++) {
             Scenario scenario = load("budget-refuses-after-the-faults", seed);
-            Operator operator = new Operator(seed, Recovery::isProbe, 0);
+            ResettingOperator operator = new ResettingOperator(seed, Recovery::isProbe, 0);
             RunRecord record = Simulation.run(scenario, Protocol.TEXTBOOK, progress -> {}, operator::begin);
 
             assertThat(Recovery.doubts(scenario.site(), record)).isEmpty();

@@ -39,7 +39,7 @@ public enum Check {
     WHOLE_STAGES(WholeStages::check),
     PRIORITY_ARRAY(PriorityArray::check),
     WHOLE_IN_THE_PLANT(WholeInThePlant::check),
-    HELD_READS(HeldReads::check),
+    HELD_READS(ReadsOfHeldOutputs::check),
     SAFETY_STANDS(SafetyStands::check),
     INTERLOCKS(InterlocksKept::check),
     HELD_TOGETHER(HeldTogether::check),

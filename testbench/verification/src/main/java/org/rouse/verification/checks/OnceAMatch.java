@@ -128,7 +128,7 @@ final class OnceAMatch {
         if (bag == null || op == null) {
             return Names.isHealth(line.bag()) || clockMayHaveTicked(line);
         }
-        if (HeldReads.wasBroken(bag, line, first.begunUs() - history.slackUs(), untilUs)) {
+        if (ReadsOfHeldOutputs.wasBroken(bag, line, first.begunUs() - history.slackUs(), untilUs)) {
             return true;
         }
         if (line.verb() == Line.Verb.NONE) {

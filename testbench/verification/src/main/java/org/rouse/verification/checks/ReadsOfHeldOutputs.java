@@ -20,17 +20,17 @@ import org.rouse.verification.history.History;
 import org.rouse.verification.history.Times;
 
 /** A {@code rd} or {@code none} of an actuator is not met while a hold keeps the output at a value against it, unless it says {@code under holds}. */
-final class HeldReads {
+final class ReadsOfHeldOutputs {
     private final History history;
     private final ReplayedPlant plant;
 
-    HeldReads(History history) {
+    ReadsOfHeldOutputs(History history) {
         this.history = history;
         plant = new ReplayedPlant(history);
     }
 
     static void check(History history, Findings findings) {
-        HeldReads check = new HeldReads(history);
+        ReadsOfHeldOutputs check = new ReadsOfHeldOutputs(history);
         Sources sources = new Sources(history);
         for (DeviceHistory device : history.devices()) {
             for (CommittedPart part : device.parts()) {

@@ -11,7 +11,7 @@ import org.rouse.tuples.Value;
  * <p>It goes again at once if it is known to have reached no bridge, or the way to the bridge has broken since. Otherwise it goes after one
  * report, then after two more, and then after every four.
  */
-final class SentCommands {
+final class PublishedCommands {
     private static final int MOST_REPORTS_BETWEEN = 4;
 
     private final Map<Integer, Sent> byPoint = new HashMap<>();

@@ -18,7 +18,7 @@ import org.rouse.simulation.play.Cluster;
  * A person who resets latches. When a latch stops a request, they send it again with the commits that the answer names. They insist on
  * some requests. With others they may give up, name too few, or take so long that the output has been latched anew.
  */
-public final class Operator {
+public final class ResettingOperator {
     private static final int MOST_RESETS = 4;
     private static final char MARK = '+';
     private static final List<Long> HESITATIONS_US = List.of(1_000L, 1_000L, 300_000L, 3_000_000L, 15_000_000L);
@@ -34,7 +34,7 @@ public final class Operator {
     private int keys;
 
     /** After {@code hesitatesUntilUs} they send only what they insist on. */
-    public Operator(long seed, Predicate<Request> insistsOn, long hesitatesUntilUs) {
+    public ResettingOperator(long seed, Predicate<Request> insistsOn, long hesitatesUntilUs) {
         random = new SplittableRandom(~seed);
         this.insistsOn = insistsOn;
         this.hesitatesUntilUs = hesitatesUntilUs;

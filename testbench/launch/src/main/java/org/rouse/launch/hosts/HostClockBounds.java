@@ -5,7 +5,7 @@ package org.rouse.launch.hosts;
  * and its cue's arrival, which bounds the offset from both sides whatever the paths' delays. Bounds that have crossed
  * show drift, which is added to the uncertainty.
  */
-final class ClockBounds {
+final class HostClockBounds {
     private long atLeastUs = Long.MIN_VALUE;
     private long atMostUs = Long.MAX_VALUE;
     private long shortestTripUs = Long.MAX_VALUE;

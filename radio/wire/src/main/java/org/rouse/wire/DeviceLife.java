@@ -8,8 +8,8 @@ package org.rouse.wire;
  * @param isMarked whether the device is known to have joined in this incarnation, and with firmware that has marks. Otherwise its
  *     mark may be zero, or that of a join which the log has lost
  */
-public record Life(int incarnation, long nonce, boolean isMarked) {
-    public static final Life UNKNOWN = new Life(0, 0, false);
+public record DeviceLife(int incarnation, long nonce, boolean isMarked) {
+    public static final DeviceLife UNKNOWN = new DeviceLife(0, 0, false);
 
     /** The mark of a blank device, and of one that joined with firmware of protocol 4. */
     public static final int UNMARKED = 0;
