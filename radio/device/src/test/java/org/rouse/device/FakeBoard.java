@@ -210,6 +210,19 @@ final class FakeBoard implements Board {
     }
 
     @Override
+    public int flashPages() {
+        return flash.length / PAGE_BYTES;
+    }
+
+    @Override
+    public void eraseFlash(int page, int slice) {
+        byte[] bytes = new byte[slice == ERASE_SLICES - 1 ? PAGE_BYTES : 0];
+        Arrays.fill(bytes, BLANK);
+        flashFreeUs = Math.max(flashFreeUs, nowUs) + 1000;
+        at(flashFreeUs, () -> finishWrite(page * PAGE_BYTES, bytes));
+    }
+
+    @Override
     public void setWakeGroups(List<Integer> groups) {
         this.groups = groups;
     }

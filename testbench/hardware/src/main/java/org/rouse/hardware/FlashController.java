@@ -48,6 +48,15 @@ final class FlashController {
         }
     }
 
+    void erase(int page, int slice) {
+        byte[] blank = new byte[slice == Board.ERASE_SLICES - 1 ? Board.PAGE_BYTES : 0];
+        Arrays.fill(blank, Board.BLANK);
+        agenda.after(FLASH_CHUNK_US, () -> {
+            flash.write(page * Board.PAGE_BYTES, blank);
+            written.run();
+        });
+    }
+
     /** Earlier chunks of the write in progress have landed and later ones have not. The present one may do anything. */
     void cutPower(RandomGenerator random) {
         Write write = queue.peek();

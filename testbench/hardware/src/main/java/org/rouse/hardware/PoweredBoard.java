@@ -262,6 +262,16 @@ final class PoweredBoard implements Board {
     }
 
     @Override
+    public int flashPages() {
+        return FLASH_BYTES / PAGE_BYTES;
+    }
+
+    @Override
+    public void eraseFlash(int page, int slice) {
+        flash.erase(page, slice);
+    }
+
+    @Override
     public void setWakeGroups(List<Integer> newGroups) {
         if (newGroups.size() > WakeAddress.MAX_GROUPS_A_DEVICE) {
             throw new IllegalArgumentException("a wake-up receiver holds four groups, not " + newGroups.size());
