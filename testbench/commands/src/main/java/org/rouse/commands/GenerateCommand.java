@@ -78,6 +78,9 @@ public final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "N", description = "One seed gives one scenario (1).")
     private long seed = 1;
 
+    @Option(names = "--ordered", description = "Use `then`, so that a lab's dampers are never open without its fan.")
+    private boolean ordered;
+
     @Option(names = "--rooms", paramLabel = "N", description = "How many rooms take part in a rough scenario.")
     private @Nullable Integer rooms;
 
@@ -144,13 +147,14 @@ public final class GenerateCommand implements Callable<Integer> {
                 surge == null ? null : surge(surge),
                 fault,
                 allowanceUa,
-                seed);
+                seed,
+                ordered);
         announce(recipe.cells());
         return Generator.generate(recipe);
     }
 
     private Scenario rough(RoughWorkload workload) {
-        refuse("--buildings", "--sites", "--load", "--surge", "--fault");
+        refuse("--buildings", "--sites", "--load", "--surge", "--fault", "--ordered");
         RoughRecipe usual = workload.usual(seed);
         RoughRecipe recipe = new RoughRecipe(
                 workload,

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param bag the bag that is to blame
  * @param ops only of a commit, in line order within each bag
  * @param follows what a follow-up carries out some of; it has neither rule nor key
+ * @param votingUs from its beginning until the leader proposed the decision; zero in a record that does not say
  */
 public record Attempt(
         String txn,
@@ -24,7 +25,8 @@ public record Attempt(
         @Nullable String bag,
         List<RecordedOp> ops,
         @Nullable Stage follows,
-        Doubt doubt)
+        Doubt doubt,
+        long votingUs)
         implements RecordLine {
     public Attempt(
             String txn,
@@ -37,7 +39,7 @@ public record Attempt(
             @Nullable String bag,
             List<RecordedOp> ops,
             @Nullable Stage follows) {
-        this(txn, rule, key, begunUs, decidedUs, outcome, reason, bag, ops, follows, Doubt.NONE);
+        this(txn, rule, key, begunUs, decidedUs, outcome, reason, bag, ops, follows, Doubt.NONE, 0);
     }
 
     public Attempt(
@@ -102,6 +104,6 @@ public record Attempt(
     }
 
     public Attempt timed(long begunUs, long decidedUs) {
-        return new Attempt(txn, rule, key, begunUs, decidedUs, outcome, reason, bag, ops, follows, doubt);
+        return new Attempt(txn, rule, key, begunUs, decidedUs, outcome, reason, bag, ops, follows, doubt, votingUs);
     }
 }

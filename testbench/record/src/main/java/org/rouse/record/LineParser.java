@@ -140,7 +140,8 @@ final class LineParser {
                 optional(line, "bag"),
                 List.copyOf(ops),
                 line.has("follows") ? new Attempt.Stage(name(line, "follows"), (int) whole(line, "stage")) : null,
-                doubt(line));
+                doubt(line),
+                line.has("voting") ? time(line, "voting") : 0);
     }
 
     private static Attempt.Doubt doubt(JsonNode line) {

@@ -122,6 +122,9 @@ public final class LineWriter implements Closeable {
         }
         time("begun", attempt.begunUs());
         time("decided", attempt.decidedUs());
+        if (attempt.votingUs() != 0) {
+            time("voting", attempt.votingUs());
+        }
         word("outcome", attempt.outcome());
         json.writeStringField("reason", attempt.reason());
         optional("bag", attempt.bag());

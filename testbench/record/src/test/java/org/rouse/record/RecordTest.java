@@ -113,7 +113,7 @@ class RecordTest {
     }
 
     private static Attempt doubtful(String txn, Outcome outcome, Attempt.Doubt doubt) {
-        return new Attempt(txn, "purge", null, 3_000_000, 3_000_000, outcome, null, null, List.of(), null, doubt);
+        return new Attempt(txn, "purge", null, 3_000_000, 3_000_000, outcome, null, null, List.of(), null, doubt, 1500);
     }
 
     private static Attempt commit(long decidedUs) {

@@ -62,6 +62,16 @@ class ReportTest {
         story.line(new RecordLine.Bag(DAMPER, List.of(tuple("position", 100))));
     }
 
+    @Test
+    void theWaitIsSplitIntoPhases() {
+        JsonNode quickest = story.report().json().at("/phases/by_wait/0");
+
+        assertThat(quickest.get("wait_ms").asInt()).isEqualTo(150);
+        assertThat(List.of("report", "wake", "vote", "log", "deliver", "then"))
+                .map(phase -> quickest.get(phase).asInt())
+                .containsExactly(70, 10, 16, 4, 50, 0);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {900, 1500})
     void aLaterMatchDoesNotServeAnExpectedFiringThatNeverHappened(int ppm) {

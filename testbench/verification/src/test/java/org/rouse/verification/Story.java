@@ -240,7 +240,7 @@ final class Story {
                 .violations();
     }
 
-    /** Its devices lock 20 ms before the decision, and apply and unlock 10 ms after, unless told otherwise. */
+    /** It is proposed 4 ms before the decision. Its devices lock 20 ms before the decision, and apply and unlock 10 ms after, unless told otherwise. */
     final class Txn {
         final String id;
         private final double decidedMs;
@@ -302,13 +302,35 @@ final class Story {
 
         Txn commit() {
             line(new Attempt(
-                    id, rule, key, us(begunMs), us(decidedMs), Outcome.COMMITTED, null, null, ops, null, doubt));
+                    id,
+                    rule,
+                    key,
+                    us(begunMs),
+                    us(decidedMs),
+                    Outcome.COMMITTED,
+                    null,
+                    null,
+                    ops,
+                    null,
+                    doubt,
+                    us(decidedMs - begunMs - 4)));
             return playDevices(ops);
         }
 
         Txn abort(String reason) {
             line(new Attempt(
-                    id, rule, key, us(begunMs), us(decidedMs), Outcome.ABORTED, reason, null, List.of(), null, doubt));
+                    id,
+                    rule,
+                    key,
+                    us(begunMs),
+                    us(decidedMs),
+                    Outcome.ABORTED,
+                    reason,
+                    null,
+                    List.of(),
+                    null,
+                    doubt,
+                    0));
             return playDevices(List.of());
         }
 

@@ -44,7 +44,7 @@ final class Campus {
         floorsByBuilding.keySet().forEach(building -> sheets.building(building, estate.siteOf(building)));
         sheets.rules(ROOMS);
         floorsByBuilding.keySet().stream().map(estate::censusOf).distinct().forEach(this::addCensus);
-        writeRoomRules();
+        writeRoomRules(recipe.ordered());
         for (int cell = 0; cell < floors.size(); cell++) {
             furnish(floors.get(cell), cell % 3 == 0 ? 134 : 133);
         }
@@ -102,17 +102,23 @@ final class Campus {
         }
     }
 
-    private void writeRoomRules() {
+    private void writeRoomRules(boolean ordered) {
+        String purging = "put {lab}/state (\"purging\")";
+        String token = "put {lab}/tokens (\"ventilation\")";
         String labs = " for lab in */*/lab-*";
         String wards = " for ward in */*/ward-*";
         sheets.rule(
                 "purge" + labs,
                 "rd  {lab}/co2 (\"ppm\", > 1000)\n  rd  {lab}/hood (\"running\", true)\n  get {lab}/tokens (\"ventilation\")",
-                ventilate(100, 80, "put {lab}/state (\"purging\")"));
+                ordered
+                        ? List.of(fan(80), purging, "then", damper("a", 100), damper("b", 100))
+                        : List.of(damper("a", 100), damper("b", 100), fan(80), purging));
         sheets.rule(
                 "settle" + labs,
                 "rd  {lab}/co2 (\"ppm\", < 800)\n  get {lab}/state (\"purging\")",
-                ventilate(20, 30, "put {lab}/tokens (\"ventilation\")"));
+                ordered
+                        ? List.of(damper("a", 20), damper("b", 20), token, "then", fan(30))
+                        : List.of(damper("a", 20), damper("b", 20), fan(30), token));
         sheets.rule(
                 "occupied" + wards,
                 "rd  {ward}/presence (\"present\", true)\n  rd  {ward}/window (\"open\", false)",
@@ -120,12 +126,12 @@ final class Campus {
         sheets.rule("vacant" + wards, "rd  {ward}/presence (\"present\", false)", light(0, 10));
     }
 
-    private static List<String> ventilate(int position, int speed, String last) {
-        return List.of(
-                put("{lab}/damper-a", "position", position),
-                put("{lab}/damper-b", "position", position),
-                put("{lab}/fan", "speed", speed),
-                last);
+    private static String damper(String letter, int position) {
+        return put("{lab}/damper-" + letter, "position", position);
+    }
+
+    private static String fan(int speed) {
+        return put("{lab}/fan", "speed", speed);
     }
 
     private static List<String> light(int level, int valve) {

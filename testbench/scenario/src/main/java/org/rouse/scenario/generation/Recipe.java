@@ -14,6 +14,7 @@ import org.rouse.scenario.Fault;
  * @param seconds how long it runs after the warm-up
  * @param fault what failover-peak does to its leader and gateway
  * @param allowanceUa zero for the default
+ * @param ordered writes the labs' rules with {@code then}, so that no damper is wide open without its fan
  */
 public record Recipe(
         Workload workload,
@@ -25,7 +26,8 @@ public record Recipe(
         @Nullable Surge surge,
         Fault.Action fault,
         double allowanceUa,
-        long seed) {
+        long seed,
+        boolean ordered) {
     static final long WARMUP_MS = 20_000;
     private static final int MOST_CELLS = 10_000;
     private static final int MOST_SITES = 330;
@@ -64,12 +66,16 @@ public record Recipe(
             Fault.Action fault,
             double allowanceUa,
             long seed) {
-        this(workload, cells, buildings, 0, load, seconds, surge, fault, allowanceUa, seed);
+        this(workload, cells, buildings, 0, load, seconds, surge, fault, allowanceUa, seed, false);
     }
 
     /** The workload at the given size and load, and otherwise as usual. */
     public static Recipe of(Workload workload, int cells, double load, int seconds, long seed) {
-        return new Recipe(workload, cells, 0, 0, load, seconds, null, Fault.Action.KILL, 0, seed);
+        return new Recipe(workload, cells, 0, 0, load, seconds, null, Fault.Action.KILL, 0, seed, false);
+    }
+
+    public Recipe inSafeOrder() {
+        return new Recipe(workload, cells, buildings, sites, load, seconds, surge, fault, allowanceUa, seed, true);
     }
 
     int siteCount() {

@@ -39,6 +39,18 @@ class GeneratorTest {
     }
 
     @Test
+    void safeOrderChangesOnlyTheLabsRules() {
+        Recipe recipe = Recipe.of(Workload.CAMPUS_PEAK, 1, 1, 5, 1);
+        Scenario ordered = Generator.generate(recipe.inSafeOrder());
+
+        assertThat(ordered.stimuli()).isEqualTo(Generator.generate(recipe).stimuli());
+        assertThat(ordered.site().rules())
+                .filteredOn(rule -> rule.lines().stream().anyMatch(line -> line.stage() > 0))
+                .hasSize(10)
+                .allMatch(rule -> rule.name().matches("(purge|settle):.*"));
+    }
+
+    @Test
     void theSeedDecidesEverything() {
         List<List<Stimulus>> runs = LongStream.of(1, 1, 2)
                 .mapToObj(seed -> Generator.generate(Recipe.of(Workload.HOT_TUPLE, 2, 1, 30, seed))

@@ -83,7 +83,8 @@ public final class RecordingListener implements NodeListener {
                                 id(decision.getFollows().getTxn()),
                                 promised(decision.getFollows().getNumber()))
                         : null,
-                Attempt.Doubt.of(decision.getMayBeRepeat(), decision.getMayHaveMissed(), decision.getUnheardList())));
+                Attempt.Doubt.of(decision.getMayBeRepeat(), decision.getMayHaveMissed(), decision.getUnheardList()),
+                Math.max(0, decision.getProposedUs() - decision.getBegunUs())));
         afterDecision.accept(decision);
     }
 

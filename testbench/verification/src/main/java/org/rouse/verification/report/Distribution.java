@@ -44,13 +44,16 @@ final class Distribution {
     void writeHistogramTo(ArrayNode json) {
         Map<Long, Long> counts = new TreeMap<>();
         for (long us : sortedUs) {
-            long bucketUs = us == Expected.ENDLESS_US
-                    ? us
-                    : BigDecimal.valueOf(us).round(BUCKET).longValue();
-            counts.merge(bucketUs, 1L, Long::sum);
+            counts.merge(bucketUs(us), 1L, Long::sum);
         }
         counts.forEach(
                 (us, count) -> json.addArray().add(millisUnlessEndless(us)).add(count));
+    }
+
+    static long bucketUs(long us) {
+        return us == Expected.ENDLESS_US
+                ? us
+                : BigDecimal.valueOf(us).round(BUCKET).longValue();
     }
 
     private @Nullable BigDecimal millis(int perMille) {

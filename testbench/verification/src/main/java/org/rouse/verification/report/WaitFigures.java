@@ -46,6 +46,7 @@ final class WaitFigures {
         writeWorstCell(history, expected, json);
         writeWorstStretch(expected, json);
         writeOverTime(history, expected, json.putObject("over_time"));
+        PhaseFigures.write(history, expected, json.putObject("phases"));
         NodeFaults.write(history, expected, json.putArray("node_faults"));
     }
 
