@@ -11,8 +11,37 @@ Within one building the second judgment and the commit are one step, so that cas
 **Mended.** When a commit has needed its exemption, `InterlockGuard` judges the waiting branches on that interlock once more. One that is now unsafe is reported lost, as if a device had withdrawn its vote.
 Nothing changes in a run with no such commit.
 
-**Still open: promised-start-outruns-an-exempt-rule.** A branch that is prepared for another building's transaction can only ask its home to abort. If the home decides before that word arrives, the command is carried out.
-That takes one message's time, or longer if the message is delayed or lost. The alarms `exempted` and `interlock` are raised as for any such breach.
-The gap closes only if the exempt `safety` rule waits for the other building, which may be cut off, or if a committed part is withheld.
+## When the home has already decided
 
-**Tests.** `OvertakenByExemptTest`. Its two cases across buildings failed before. The case with a late message is expected to fail.
+A branch that is prepared for another building can only ask its home to abort. If the home decides before that word arrives, the commit stands.
+The pump then started against a valve that its own leader knew to be shut, after as long as the line was down.
+
+**Two runs.** The pump and valve are in `a`. The home `b` has `a`'s promise and its own lamp's vote, and hears nothing more from `a`.
+
+| Run | In `a` | `b` should |
+|---|---|---|
+| 1 | Nothing has happened. | commit |
+| 2 | The exempt rule has shut the valve. | abort |
+
+`b` cannot tell them apart, and asking again only moves the gap to after the answer. Nor can `a`, when the leak comes, tell whether `b` has already lit its lamp.
+So one of three things must give: the exempt rule does not wait, no command is given in a breach, or every part of a commit is applied.
+
+| Option | Why not, or why |
+|---|---|
+| The exempt rule waits for the home. | A leak would run for as long as a line is down. |
+| Order the start first, by `a`'s log, and call the exempt commit the breach. | The history would be legal, and the plant no safer: the pump still starts dead-headed. Only the check would have changed. |
+| Let the interlock's building decide. | A commit can name interlocks in two buildings. |
+| Make every such command a later stage. | It changes the order and the wait of all such commits for a rare race, and leaves the same half behind. |
+| Keep the device locked until it is safe. | No later command, not even a stop, passes a lock. |
+| **Withhold the part.** | Chosen. Nothing moves toward danger, and a person is called. |
+
+**Mended.** A promise with a command that an exempt rule could make unsafe is logged as `exposed`. The entry of an exempt commit marks those that it has made unsafe as `overtaken`.
+When such a branch commits, it is judged once more. Each part that is still unsafe is named in `Resolved`, changes no bag, and is released at its device.
+It shows as `dropped`, and holds up later stages until its alarm is acknowledged. A follow-up's part stays owed instead, and goes ahead once it is safe.
+
+Two things had to follow. A participant used to tell its devices of a commit before its own log had it. A next leader could then have withheld a part that was already applied,
+so an exposed branch waits for its log, which costs it one append. And nothing is prepared on top of an exposed branch, since it could rest on a command that is never given.
+
+**Limit.** The rest of the commit stands. The promises page says so.
+
+**Tests.** `OvertakenByExemptTest`. The record has a line for each withheld part. The checks then demand that its device did not act, and `WithheldParts` demands the exempt commit and the alarm.

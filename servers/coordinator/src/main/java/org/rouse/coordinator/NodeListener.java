@@ -30,6 +30,9 @@ public interface NodeListener {
     /** See {@link ShardHost#staleVote}. */
     default void staleVote(StaleVote stale) {}
 
+    /** See {@link ShardHost#withheld}. */
+    default void withheld(TxnId txn, String device) {}
+
     /** See {@link ShardHost#acknowledged}. */
     default void acknowledged(String building, Alarm alarm) {}
 

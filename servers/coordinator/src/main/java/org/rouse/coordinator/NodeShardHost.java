@@ -137,6 +137,11 @@ final class NodeShardHost implements ShardHost {
     }
 
     @Override
+    public void withheld(TxnId txn, String device) {
+        listener.withheld(txn, device);
+    }
+
+    @Override
     public void acknowledged(String building, Alarm alarm) {
         listener.acknowledged(building, alarm);
     }

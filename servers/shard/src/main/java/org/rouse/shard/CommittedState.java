@@ -18,6 +18,7 @@ import org.rouse.replication.MachineImage;
 import org.rouse.shard.clients.RecentDecisions;
 import org.rouse.shard.leading.StaleVotes;
 import org.rouse.shard.proto.Decided;
+import org.rouse.shard.proto.Dropped;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.SnapshotHeader;
@@ -120,6 +121,9 @@ final class CommittedState implements ShardState.Listener {
             }
             if (fact.hasStaleVote()) {
                 note(fact.getStaleVote());
+            }
+            for (Dropped part : fact.getResolved().getWithheldList()) {
+                host.withheld(fact.getResolved().getTxn(), part.getDevice());
             }
             if (fact.getNumbered().hasTxn()) {
                 host.numbered(fact.getNumbered().getTxn(), fact.getNumbered().getPartsList());

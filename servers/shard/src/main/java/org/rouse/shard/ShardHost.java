@@ -95,6 +95,9 @@ public interface ShardHost {
     /** This replica has applied the report of a commit whose vote grew stale in the log. */
     default void staleVote(StaleVote stale) {}
 
+    /** This replica has applied a commit without its part on this device, which an exempt rule had made unsafe. */
+    default void withheld(TxnId txn, String device) {}
+
     /** A leader has met an internal error, and is about to contain it. Any thread may call. Unless this returns, it is not contained. */
     default void contained(String group, Throwable error) {
         throw new IllegalStateException("the leader of " + group + " met an internal error: " + error, error);

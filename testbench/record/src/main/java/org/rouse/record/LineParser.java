@@ -58,6 +58,7 @@ final class LineParser {
                         line.path("text").asText(),
                         whole(line, "count"));
             case STALE_VOTE -> new RecordLine.StaleVote(name(line, "txn"), time(line, "age"), time(line, "waited"));
+            case WITHHELD -> new RecordLine.Withheld(name(line, "txn"), name(line, "device"));
             case PROPOSED -> new RecordLine.Proposed(time(line, "t"), name(line, "txn"));
             case LAST_HEARD -> new RecordLine.LastHeard(time(line, "t"), name(line, "txn"), name(line, "device"));
             case SILENCE -> new RecordLine.Silence(time(line, "from"), time(line, "to"), name(line, "device"));

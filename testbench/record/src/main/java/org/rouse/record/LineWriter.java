@@ -57,6 +57,7 @@ public final class LineWriter implements Closeable {
             case ANSWER -> answer((ClientAnswer) line);
             case BAG -> bag((RecordLine.Bag) line);
             case ACKNOWLEDGED -> acknowledged((RecordLine.Acknowledged) line);
+            case WITHHELD -> withheld((RecordLine.Withheld) line);
             case STALE_VOTE -> staleVote((RecordLine.StaleVote) line);
             case PROPOSED -> proposed((RecordLine.Proposed) line);
             case LAST_HEARD -> lastHeard((RecordLine.LastHeard) line);
@@ -226,6 +227,11 @@ public final class LineWriter implements Closeable {
         json.writeStringField("txn", line.txn());
         time("age", line.ageUs());
         time("waited", line.waitedUs());
+    }
+
+    private void withheld(RecordLine.Withheld line) throws IOException {
+        json.writeStringField("txn", line.txn());
+        json.writeStringField("device", line.device());
     }
 
     private void proposed(RecordLine.Proposed line) throws IOException {

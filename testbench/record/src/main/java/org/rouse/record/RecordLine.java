@@ -21,6 +21,7 @@ public sealed interface RecordLine
                 RecordLine.Bag,
                 RecordLine.Acknowledged,
                 RecordLine.StaleVote,
+                RecordLine.Withheld,
                 RecordLine.Proposed,
                 RecordLine.LastHeard,
                 RecordLine.Silence,
@@ -61,6 +62,9 @@ public sealed interface RecordLine
 
     /** The cluster's report that this commit waited so long in the log, and rested on a sensor's vote of this age. Both are upper bounds. */
     record StaleVote(String txn, long ageUs, long waitedUs) implements RecordLine {}
+
+    /** The cluster's report that it did not carry out this commit's part on the device, since an exempt rule had made that unsafe. */
+    record Withheld(String txn, String device) implements RecordLine {}
 
     /** Only in simulation: when the leader decided on this commit, by the true clock. The log then had yet to commit it. */
     record Proposed(long atUs, String txn) implements RecordLine {}

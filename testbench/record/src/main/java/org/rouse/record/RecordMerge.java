@@ -115,7 +115,9 @@ public final class RecordMerge {
             add(bag);
         } else if (line instanceof RecordLine.Acknowledged acknowledged) {
             acknowledgements.merge(acknowledged.at(0), acknowledged.atUs() + offsetUs, Math::min);
-        } else if (line instanceof RecordLine.StaleVote || line instanceof RecordLine.Skipped) {
+        } else if (line instanceof RecordLine.StaleVote
+                || line instanceof RecordLine.Withheld
+                || line instanceof RecordLine.Skipped) {
             timeless.add(line);
         } else if (line instanceof ShownApplied shown) {
             applied.merge(new ShownApplied(0, shown.txn(), shown.device()), shown.atUs() + offsetUs, Math::min);

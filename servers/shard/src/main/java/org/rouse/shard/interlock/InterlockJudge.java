@@ -45,9 +45,10 @@ public final class InterlockJudge {
      * Why a transaction may not commit.
      *
      * @param device one whose output would have to be safe
+     * @param mover the device whose command is forbidden
      * @param passes whether the cause may well end with no further command
      */
-    public record Refusal(String device, String words, boolean passes) {}
+    public record Refusal(String device, String mover, String words, boolean passes) {}
 
     private record Move(Op op, PlayedOutput output, Value value) {}
 
@@ -144,7 +145,7 @@ public final class InterlockJudge {
         String words =
                 OPENING + interlock.name() + " forbids " + move.output.device + " at " + move.output.tuple(move.value);
         if (others.isEmpty()) {
-            return new Refusal(move.output.device, words, false);
+            return new Refusal(move.output.device, move.output.device, words, false);
         }
         PlayedOutput.Risk risk = others.stream()
                 .filter(PlayedOutput.Risk::passes)
@@ -161,7 +162,7 @@ public final class InterlockJudge {
                         : "; first take " + device
                                 + " to a safe value with a put or a hold that has no time, and write then before "
                                 + line;
-        return new Refusal(device, words + " while " + risk.words() + advice, risk.passes());
+        return new Refusal(device, move.output.device, words + " while " + risk.words() + advice, risk.passes());
     }
 
     private PlayedOutput outputOf(Op op) {

@@ -6,9 +6,11 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.proto.Dropped;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.proto.Resolved;
+import org.rouse.shard.state.Lists;
 
 /** Commits and aborts branches, frees what they held, and carries each ending on to the branches that are chained to it. */
 final class BranchEndings {
@@ -72,7 +74,7 @@ final class BranchEndings {
             commit(earlier);
         }
         chains.committed(branch);
-        resolve(branch, true);
+        resolve(branch, true, interlockGuard.withheld(branch));
         promises.committed(branch);
         holdGuard.committed(branch);
         interlockGuard.committed(branch);
@@ -89,7 +91,7 @@ final class BranchEndings {
         while (!doomed.isEmpty()) {
             Branch branch = doomed.remove();
             wideRounds.aborted(branch);
-            resolve(branch, false);
+            resolve(branch, false, List.of());
             branch.predecessors.forEach(predecessor -> predecessor.successors.remove(branch));
             for (Branch successor : branch.successors) {
                 successor.predecessors.remove(branch);
@@ -110,7 +112,7 @@ final class BranchEndings {
         }
     }
 
-    private void resolve(Branch branch, boolean commit) {
+    private void resolve(Branch branch, boolean commit, List<Dropped> withheld) {
         listener.over(branch);
         admission.leave(branch);
         branch.end = branch.end != null ? branch.end : branch.lost("", "it is over");
@@ -119,7 +121,8 @@ final class BranchEndings {
                     .setTxn(branch.txn)
                     .setCommit(commit)
                     .setSteadyUs(context.steadyUs())
-                    .addAllTimings(branch.timings);
+                    .addAllTimings(branch.timings)
+                    .addAllWithheld(withheld);
             if (branch.spread != null) {
                 resolved.setSpread(branch.spread);
             }
@@ -143,7 +146,9 @@ final class BranchEndings {
             if (claim.sealed && (claim.writes || branch.prepared)) {
                 context.wakeups().signal(claim.bag);
             }
-            parts.end(claim, commit);
+            parts.end(
+                    claim,
+                    commit && !Lists.any(withheld, part -> part.getDevice().equals(claim.bag)));
         }
     }
 }

@@ -140,9 +140,12 @@ final class TransactionFacts {
             long decidedUs =
                     resolved.getDecidedSteadyUs() != 0 ? resolved.getDecidedSteadyUs() : resolved.getSteadyUs();
             dateChanges(state, decidedUs);
+            List<Op> ops = new ArrayList<>(prepared.getOpsList());
+            resolved.getWithheldList()
+                    .forEach(part -> ops.removeIf(op -> op.getBag().equals(part.getDevice())));
             Latches.note(
                     state,
-                    prepared.getOpsList(),
+                    ops,
                     prepared.getUrgency(),
                     prepared.getTxn(),
                     prepared.hasFollows() ? prepared.getFollows() : null,
@@ -150,18 +153,18 @@ final class TransactionFacts {
             StageTimings.around(
                     state,
                     resolved.getTimingsList(),
-                    prepared.getOpsList(),
+                    ops,
                     () -> commit(
                             state,
                             prepared.getTxn(),
                             prepared.hasFollows() ? prepared.getFollows() : null,
-                            prepared.getOpsList(),
+                            ops,
                             prepared.getUrgency(),
                             resolved.getSteadyUs(),
                             true));
             SafetyCommands.note(
                     state,
-                    prepared.getOpsList(),
+                    ops,
                     prepared.getUrgency(),
                     prepared.hasFollows() ? prepared.getFollows().getTxn() : prepared.getTxn(),
                     prepared.getSafetyRule(),
@@ -176,6 +179,11 @@ final class TransactionFacts {
                         prepared.getSafetyRule(),
                         resolved.getSteadyUs());
                 StageTimings.promise(state, prepared.getTxn(), resolved.getTimingsList());
+            }
+            // What a follow-up has not carried out is still owed, and waits like any stage that an interlock stops.
+            if (!prepared.hasFollows()) {
+                resolved.getWithheldList()
+                        .forEach(part -> UnappliedParts.tell(state, prepared.getTxn(), part.getDevice(), part));
             }
         }
     }

@@ -108,6 +108,11 @@ public final class RecordingListener implements NodeListener {
     }
 
     @Override
+    public void withheld(TxnId txn, String device) {
+        recorder.write(new RecordLine.Withheld(id(txn), device));
+    }
+
+    @Override
     public void acknowledged(String building, Alarm alarm) {
         recorder.write(new RecordLine.Acknowledged(
                 wallUs.getAsLong(),

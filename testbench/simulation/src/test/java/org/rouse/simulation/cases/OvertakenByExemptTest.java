@@ -2,13 +2,15 @@ package org.rouse.simulation.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.rules.Priority.NORMAL;
+import static org.rouse.rules.Priority.SAFETY;
 import static org.rouse.simulation.cases.HeldOutputTest.lines;
 
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
+import org.rouse.record.DeviceLine;
+import org.rouse.record.RecordLine;
 
 /** A pump's start waits for a lamp's vote, and meanwhile an exempt rule shuts the pump's valve. */
 class OvertakenByExemptTest {
@@ -31,34 +33,94 @@ class OvertakenByExemptTest {
     }
 
     @Test
-    @KnownBug(name = "promised-start-outruns-an-exempt-rule", failsWith = "while the interlock dead-head was broken")
     void aStartWhoseHomeHearsOfTheBreachLateIsRefused() {
         Stage stage = stage("b", "b/lamp");
-        stage.at(3_400, campus -> campus.network()
-                .meddle((from, mailbox) ->
-                        List.of(from.startsWith("coordinator") && mailbox.equals("shard/b") ? 2_000_000L : 0L)));
+        delayWordToTheHome(stage, 3_400, 2_000);
+        var alarms = stage.alarmTextsAt(12_000, "dropped");
+
         assertThePumpStaysOff(stage);
+        assertThat(alarms.join())
+                .singleElement()
+                .asString()
+                .startsWith("a/pump: ")
+                .contains("dead-head");
     }
 
-    private static void assertThePumpStaysOff(Stage stage) {
+    @Test
+    void aNewLeaderWithholdsTheStartToo() {
+        Stage stage = stage("b", "b/lamp");
+        delayWordToTheHome(stage, 3_400, 2_000);
+        stage.at(3_800, campus -> campus.network()
+                .meddle((from, mailbox) ->
+                        List.of(from.startsWith("coordinator") && mailbox.startsWith("shard/") ? 2_000_000L : 0L)));
+        stage.fault("at: 4000ms, do: kill, target: leader a, for: 3s");
+        var alarms = stage.alarmTextsAt(14_000, "dropped");
+
+        assertThePumpStaysOff(stage);
+        assertThat(alarms.join()).hasSize(1);
+    }
+
+    @Test
+    void aWithheldStartHoldsUpTheStageAfterIt() {
+        Stage stage = stage("b", "b/lamp", "put a/pump ('v', 80); put b/lamp ('v', 1); then; put a/sign ('v', 1)");
+        delayWordToTheHome(stage, 3_400, 2_000);
+
+        Played played = assertThePumpStaysOff(stage);
+
+        assertThat(played.moves("b/lamp")).containsExactly(1L);
+        assertThat(played.moves("a/sign")).isEmpty();
+    }
+
+    @Test
+    void aWithheldStageGoesAheadOnceItIsSafe() {
+        Stage stage = plant("b", "b/lamp", "put a/sign ('v', 1); then; put a/pump ('v', 80); put b/lamp ('v', 1)")
+                .sample(3_000, "b/switch", 1, "")
+                .fault("when: decided start, do: jam, target: device b/lamp, for: 1500ms")
+                .sample(3_700, "a/leak", 1, "")
+                .request(12_000, "reopen", SAFETY, lines("put a/valve ('v', 50)"));
+        delayWordToTheHome(stage, 3_600, 2_000);
+
+        Played played = stage.play(30);
+
+        assertThat(played.record().extras(RecordLine.Withheld.class)).hasSize(1);
+        assertThat(played.lines("a/pump", DeviceLine.Event.ACT))
+                .singleElement()
+                .matches(start -> start.atUs() > 12_000_000);
+    }
+
+    private static void delayWordToTheHome(Stage stage, long fromMs, long byMs) {
+        stage.at(fromMs, campus -> campus.network()
+                .meddle((from, mailbox) ->
+                        List.of(from.startsWith("coordinator") && mailbox.equals("shard/b") ? byMs * 1000 : 0L)));
+    }
+
+    private static Played assertThePumpStaysOff(Stage stage) {
         Played played = stage.play(15);
 
         assertThat(played.moves("a/valve")).containsExactly(50L, 0L);
         assertThat(played.moves("a/pump")).isEmpty();
+        return played;
     }
 
     private Stage stage(String home, String lamp) {
-        return new Stage(folder)
-                .device("a/leak", "sensor", "0")
-                .device(home + "/switch", "sensor", "0")
-                .actuators("a/pump", "a/valve", lamp)
-                .rules(lines("never dead-head; a/pump ('v', > 0); a/valve ('v', < 10); exempt shut; end"))
-                .rules(lines("rule shut; priority safety; when; rd a/leak ('v', 1); do; put a/valve ('v', 0); end"))
-                .rules(lines("rule start; when; rd " + home + "/switch ('v', 1); do; put a/pump ('v', 80); put " + lamp
-                        + " ('v', 1); end"))
-                .request(500, "open", NORMAL, lines("put a/valve ('v', 50)"))
+        return stage(home, lamp, "put a/pump ('v', 80); put " + lamp + " ('v', 1)");
+    }
+
+    private Stage stage(String home, String lamp, String start) {
+        return plant(home, lamp, start)
                 .fault("at: 2900ms, do: jam, target: device " + lamp + ", for: 1500ms")
                 .sample(3_000, home + "/switch", 1, "")
                 .sample(3_500, "a/leak", 1, "");
+    }
+
+    private Stage plant(String home, String lamp, String start) {
+        return new Stage(folder)
+                .device("a/leak", "sensor", "0")
+                .device(home + "/switch", "sensor", "0")
+                .actuators("a/pump", "a/valve", lamp, "a/sign")
+                .rules(lines("never dead-head; a/pump ('v', > 0); a/valve ('v', < 10); exempt shut; end"))
+                .rules(lines("rule shut; priority safety; when; rd a/leak ('v', 1); do; put a/valve ('v', 0); end"))
+                .rules(lines("rule start; when; rd " + home + "/switch ('v', 1); do; " + start + "; end"))
+                .request(500, "open", NORMAL, lines("put a/valve ('v', 50)"));
     }
 }

@@ -105,11 +105,15 @@ final class ThenOrder {
     private void follow(Commit commit) {
         List<Write> unclaimed = new ArrayList<>();
         commit.followUps().stream()
-                .filter(followUp -> !history.isSent(commit, followUp.ops().get(0)))
+                .filter(followUp ->
+                        !history.isSent(commit, followUp.attempt().ops().get(0)))
                 .forEach(followUp -> followUp.ops().stream()
                         .filter(op -> !op.preempts())
                         .forEach(op -> unclaimed.add(write(followUp, op))));
         long overUs = commit.parts().stream().mapToLong(this::appliedUs).reduce(commit.decidedUs(), Math::max);
+        for (String device : commit.withheld()) {
+            overUs = Math.max(overUs, dropped.acknowledgedUs(commit, device, 0));
+        }
         for (int stage = 1; stage <= Limits.STAGES; stage++) {
             overUs = Math.max(overUs, arrivedUs(commit, stage - 1));
             long openUs = overUs;

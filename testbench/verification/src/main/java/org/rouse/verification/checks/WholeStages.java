@@ -57,7 +57,9 @@ final class WholeStages {
             }
             for (Commit followUp : origin.followUps()) {
                 boolean isOwed = settler == null || history.surelyBefore(followUp, settler.commit());
-                if (followUp.stage() == promised.stage() && isOwed) {
+                if (followUp.stage() == promised.stage()
+                        && isOwed
+                        && !followUp.withheld().contains(promised.bag())) {
                     judgeLeftOut(promised, followUp);
                 } else if (followUp.stage() > promised.stage()
                         && followUp.stage() != RecordedOp.TO_OTHER_SITE

@@ -2,6 +2,7 @@ package org.rouse.verification.history;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
@@ -12,17 +13,23 @@ public final class Commit {
     private final int index;
     private final String home;
     private final List<RecordedOp> ops;
+    private final int promisedOps;
+    private final Set<String> withheld;
     private final List<Commit> followUps = new ArrayList<>(0);
     private final List<CommittedPart> parts = new ArrayList<>(0);
     private Commit origin = this;
 
-    Commit(Attempt attempt, int index, String home) {
+    Commit(Attempt attempt, int index, String home, Set<String> withheld) {
+        this.withheld = withheld;
         this.attempt = attempt;
         this.index = index;
         this.home = home;
-        this.ops = attempt.ops().stream().allMatch(op -> op.stage() == 0)
+        promisedOps = (int) attempt.ops().stream().filter(op -> op.stage() > 0).count();
+        ops = promisedOps == 0 && withheld.isEmpty()
                 ? attempt.ops()
-                : attempt.ops().stream().filter(op -> op.stage() == 0).toList();
+                : attempt.ops().stream()
+                        .filter(op -> op.stage() == 0 && !withheld.contains(op.bag()))
+                        .toList();
     }
 
     public Attempt attempt() {
@@ -53,7 +60,12 @@ public final class Commit {
     }
 
     public int promisedOps() {
-        return attempt.ops().size() - ops.size();
+        return promisedOps;
+    }
+
+    /** The devices whose parts the cluster says it withheld. They are not among its {@link #ops}, so they must not have acted. */
+    public Set<String> withheld() {
+        return withheld;
     }
 
     /** The commit whose stage a follow-up carries out. Any other commit is its own origin. */
@@ -85,7 +97,8 @@ public final class Commit {
 
     /** Whether all that it decided was applied, none of it being superseded. */
     public boolean isFullyApplied() {
-        return followUps.stream()
+        return withheld.isEmpty()
+                && followUps.stream()
                                 .flatMap(followUp -> followUp.ops.stream())
                                 .filter(op -> !op.preempts())
                                 .count()

@@ -81,13 +81,21 @@ public final class History {
         }
         record.extras(RecordLine.StaleVote.class).forEach(report -> staleVotes.putIfAbsent(report.txn(), report));
         record.extras(RecordLine.Proposed.class).forEach(line -> proposalsUs.putIfAbsent(line.txn(), line.atUs()));
+        Map<String, Set<String>> withheld = new HashMap<>();
+        record.extras(RecordLine.Withheld.class)
+                .forEach(line -> withheld.computeIfAbsent(line.txn(), txn -> new HashSet<>())
+                        .add(line.device()));
         Map<String, String> homes = new HashMap<>();
         for (Attempt attempt : record.transactions()) {
             if (attempts.putIfAbsent(attempt.txn(), attempt) != null) {
                 continue;
             }
             if (attempt.committed()) {
-                add(new Commit(attempt, commits.size(), homes.computeIfAbsent(attempt.home(), home -> home)));
+                add(new Commit(
+                        attempt,
+                        commits.size(),
+                        homes.computeIfAbsent(attempt.home(), home -> home),
+                        withheld.getOrDefault(attempt.txn(), Set.of())));
             } else if (attempt.rule() != null) {
                 failures.computeIfAbsent(attempt.rule(), name -> new ArrayList<>())
                         .add(attempt);
