@@ -75,7 +75,7 @@ final class BagClaim {
         reader = atSensor && (reader || effects.isEmpty());
         effects.add(effect);
         writes |= effect.writes();
-        movesHolds |= effect.eventual() instanceof Effect.Claim;
+        movesHolds |= effect.eventual() instanceof Effect.Hold;
         defers |= device != null && effect instanceof Effect.Later;
         senses |= atSensor
                 || (device != null && effect instanceof Effect.Absent && role(device, effect) == PointSpec.Role.EVENT);

@@ -77,14 +77,14 @@ final class DeviceLines {
     }
 
     /** Why no such device takes the hold or release, or null. */
-    static @Nullable String flaw(DeviceSpec device, Effect.Claim claim) {
-        int point = point(device, claim);
+    static @Nullable String flaw(DeviceSpec device, Effect.Hold hold) {
+        int point = point(device, hold);
         if (point < 0) {
-            return noSuchPoint(device, claim.entry().tuple().get(0));
+            return noSuchPoint(device, hold.entry().tuple().get(0));
         }
         PointSpec spec = device.getPoints(point);
         return spec.getRole() == PointSpec.Role.ACTUATOR
-                        && (spec.hasInitial() || claim.releases() || WiredSpecs.relinquishes(device, spec.getName()))
+                        && (spec.hasInitial() || hold.releases() || WiredSpecs.relinquishes(device, spec.getName()))
                 ? null
                 : "hold and release need an actuator with an initial value to fall back to";
     }
@@ -124,11 +124,11 @@ final class DeviceLines {
                     .build();
         }
         Entry entry = entry(effect);
-        if (effect instanceof Effect.Claim claim) {
-            op.setLevel(level(Ops.priorityOf(claim, urgency)))
-                    .setOwner(HoldTerms.digest(claim.owner()))
-                    .setLastsMs(claim.lasts().toMillis());
-            return (claim.releases()
+        if (effect instanceof Effect.Hold hold) {
+            op.setLevel(level(Ops.priorityOf(hold, urgency)))
+                    .setOwner(HoldTerms.digest(hold.owner()))
+                    .setLastsMs(hold.lasts().toMillis());
+            return (hold.releases()
                             ? op.setVerb(Verb.RELEASE)
                             : op.setVerb(Verb.HOLD)
                                     .setValue(Protos.data(entry.tuple().get(1))))
@@ -150,8 +150,8 @@ final class DeviceLines {
         if (effect instanceof Effect.Later later) {
             return entry(later.write());
         }
-        if (effect instanceof Effect.Claim claim) {
-            return claim.entry();
+        if (effect instanceof Effect.Hold hold) {
+            return hold.entry();
         }
         return effect instanceof Effect.Read read
                 ? read.entry()

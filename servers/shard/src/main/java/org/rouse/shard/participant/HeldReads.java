@@ -33,7 +33,7 @@ final class HeldReads {
         effects.addAll(step);
         Map<String, OutputHolds> devices = new HashMap<>(0);
         for (Effect effect : effects) {
-            if (effect instanceof Effect.Claim) {
+            if (effect instanceof Effect.Hold) {
                 Op op = Ops.op(effect, 0, branch.urgency);
                 devices.computeIfAbsent(effect.bag(), holdsBefore).play(op, OutputHolds.Source.OWN);
             } else if (mindsHolds(effect) && (devices.containsKey(effect.bag()) || mayBeHeld.test(effect.bag()))) {

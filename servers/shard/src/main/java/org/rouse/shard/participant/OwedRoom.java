@@ -113,12 +113,11 @@ final class OwedRoom {
             Effect eventual = effect.eventual();
             if (!eventual.writes()) {
                 bytes += TEST_BYTES;
-            } else if (eventual instanceof Effect.Claim claim && claim.releases()) {
+            } else if (eventual instanceof Effect.Hold claim && claim.releases()) {
                 bytes += OP_BYTES;
             } else {
                 Value value = DeviceLines.entry(effect).tuple().get(1);
-                int left =
-                        eventual instanceof Effect.Claim ? DevicePool.holdBytes(value) : DevicePool.tupleBytes(value);
+                int left = eventual instanceof Effect.Hold ? DevicePool.holdBytes(value) : DevicePool.tupleBytes(value);
                 bytes += OP_BYTES + ValueCodec.sizeOf(value) + (eventual instanceof Effect.Take ? 0 : left);
             }
         }

@@ -60,7 +60,7 @@ final class Reachability {
         List<Effect> own = effects.stream()
                 .filter(effect -> effect.bag().equals(device.getName()))
                 .toList();
-        return own.stream().allMatch(effect -> effect instanceof Effect.Put || effect instanceof Effect.Claim)
+        return own.stream().allMatch(effect -> effect instanceof Effect.Put || effect instanceof Effect.Hold)
                 && joinOrder.wouldAdmit(
                         device.getName(),
                         own.stream()

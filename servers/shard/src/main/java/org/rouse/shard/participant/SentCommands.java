@@ -90,8 +90,8 @@ final class SentCommands {
             return null;
         }
         Entry entry = new Entry(DeviceLines.entry(command).id(), tuple);
-        if (command instanceof Effect.Claim hold) {
-            return new Effect.Claim(hold.bag(), entry, hold.lasts(), hold.owner(), hold.underHolds(), null);
+        if (command instanceof Effect.Hold hold) {
+            return new Effect.Hold(hold.bag(), entry, hold.lasts(), hold.owner(), hold.underHolds(), null);
         }
         return command instanceof Effect.Put put && put.replaces()
                 ? new Effect.Put(put.bag(), entry, true, put.underHolds())

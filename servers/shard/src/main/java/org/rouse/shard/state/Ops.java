@@ -30,14 +30,14 @@ public final class Ops {
             op.setVerb(Verb.GET).setEntry(Protos.data(take.entry()));
         } else if (effect instanceof Effect.Put put) {
             op.setVerb(Verb.PUT).setEntry(Protos.data(put.entry())).setUnderHolds(put.underHolds());
-        } else if (effect instanceof Effect.Claim claim) {
-            op.setVerb(claim.releases() ? Verb.RELEASE : Verb.HOLD)
-                    .setEntry(Protos.data(claim.entry()))
-                    .setPriority(priorityOf(claim, urgency))
-                    .setPreempts(claim.preempts() != null)
-                    .setUnderHolds(claim.underHolds())
-                    .setOwner(claim.owner())
-                    .setLastsMs(claim.lasts().toMillis());
+        } else if (effect instanceof Effect.Hold hold) {
+            op.setVerb(hold.releases() ? Verb.RELEASE : Verb.HOLD)
+                    .setEntry(Protos.data(hold.entry()))
+                    .setPriority(priorityOf(hold, urgency))
+                    .setPreempts(hold.preempts() != null)
+                    .setUnderHolds(hold.underHolds())
+                    .setOwner(hold.owner())
+                    .setLastsMs(hold.lasts().toMillis());
         } else {
             op.setVerb(Verb.NONE).addAllPattern(Protos.data(((Effect.Absent) effect).pattern()));
         }
@@ -45,10 +45,10 @@ public final class Ops {
     }
 
     /** The priority whose hold it makes or ends, in a transaction of this urgency. */
-    public static Urgency priorityOf(Effect.Claim claim, Urgency urgency) {
-        return claim.preempts() == null
+    public static Urgency priorityOf(Effect.Hold hold, Urgency urgency) {
+        return hold.preempts() == null
                 ? urgency
-                : Urgency.valueOf(claim.preempts().name());
+                : Urgency.valueOf(hold.preempts().name());
     }
 
     /** Whether two writes to one actuator's bag are to the same place: a point's base value, or its hold of one priority and owner. A hold without an owner is everybody's to release. */
@@ -94,7 +94,7 @@ public final class Ops {
         return switch (op.getVerb()) {
             case RD -> new Effect.Read(op.getBag(), entry, Protos.pattern(op.getPatternList()));
             case HOLD, RELEASE ->
-                new Effect.Claim(
+                new Effect.Hold(
                         op.getBag(),
                         entry,
                         Duration.ofMillis(op.getLastsMs()),

@@ -53,7 +53,7 @@ record OutputMove(
         SiteDevice device = site.device(effect.bag());
         Entry entry = effect instanceof Effect.Put put
                 ? put.entry()
-                : effect instanceof Effect.Claim claim ? claim.entry() : null;
+                : effect instanceof Effect.Hold hold ? hold.entry() : null;
         if (device == null || entry == null) {
             return Stream.empty();
         }
@@ -64,8 +64,7 @@ record OutputMove(
                 .map(tuple -> tuple.get(1).toString())
                 .findFirst()
                 .orElse(null);
-        String to =
-                command.size() == 1 ? "released" : command.get(1) + (effect instanceof Effect.Claim ? ", held" : "");
+        String to = command.size() == 1 ? "released" : command.get(1) + (effect instanceof Effect.Hold ? ", held" : "");
         String from = base;
         Hold top = holds.stream()
                 .filter(hold -> hold.point().equals(point.name()) && hold.inForce())
@@ -74,7 +73,7 @@ record OutputMove(
         if (top != null) {
             boolean endsIt =
                     rule.priority() == Priority.SAFETY && !top.priority().equalsIgnoreCase(Priority.SAFETY.name());
-            if (endsIt || effect instanceof Effect.Claim) {
+            if (endsIt || effect instanceof Effect.Hold) {
                 from = Tuple.ofPlain(List.of(top.value())).get(0) + ", held,";
             } else if (!to.equals(base)) {
                 to += ", beneath a hold";

@@ -16,7 +16,7 @@ public sealed interface Effect {
     }
 
     default boolean writes() {
-        return this instanceof Take || this instanceof Put || this instanceof Claim;
+        return this instanceof Take || this instanceof Put || this instanceof Hold;
     }
 
     /** An {@code rd}: the tuple found, and the pattern that has to go on fitting. */
@@ -45,7 +45,7 @@ public sealed interface Effect {
      *
      * @param preempts of a release that a {@code safety} put brings with it, and that has no line: the priority of the hold that it ends
      */
-    record Claim(
+    record Hold(
             String bag,
             Entry entry,
             Duration lasts,
@@ -57,7 +57,7 @@ public sealed interface Effect {
         }
     }
 
-    /** A put or a claim that stands after {@code then}. Its transaction promises it, and changes nothing for it yet. */
+    /** A put, a hold or a release that stands after {@code then}. Its transaction promises it, and changes nothing for it yet. */
     record Later(int stage, Effect write) implements Effect {
         @Override
         public String bag() {

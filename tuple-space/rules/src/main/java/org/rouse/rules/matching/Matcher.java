@@ -166,7 +166,7 @@ public final class Matcher {
         Effect.Put put = bags.put(line.bag(), tuple, effects);
         Effect write = line.write() == Line.Write.PUT
                 ? put.underHolds(line.underHolds())
-                : new Effect.Claim(line.bag(), put.entry(), line.lasts(), line.owner(), line.underHolds(), null);
+                : new Effect.Hold(line.bag(), put.entry(), line.lasts(), line.owner(), line.underHolds(), null);
         return line.stage() == 0 ? write : new Effect.Later(line.stage(), write);
     }
 
