@@ -18,7 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Output;
+import org.rouse.cli.terminal.Printer;
 import org.rouse.hardware.LockObserver;
 import org.rouse.launch.node.DeviceWatcher;
 import org.rouse.launch.node.DevicesShell;
@@ -91,7 +91,7 @@ public final class DevicesCommand implements Callable<Integer> {
     private boolean show;
 
     @Mixin
-    private Output output;
+    private Printer output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -109,7 +109,7 @@ public final class DevicesCommand implements Callable<Integer> {
         }
         output.result(
                 Map.of("devices", shell.deviceCount()),
-                () -> "running " + Output.count(shell.deviceCount(), "device") + " on the radio at " + radio);
+                () -> "running " + Printer.count(shell.deviceCount(), "device") + " on the radio at " + radio);
         BufferedReader typed = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         for (String line = typed.readLine(); line != null; line = typed.readLine()) {
             try {

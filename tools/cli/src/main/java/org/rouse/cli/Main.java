@@ -52,7 +52,7 @@ import org.rouse.cli.site.KeysCommand;
 import org.rouse.cli.site.PlanCommand;
 import org.rouse.cli.site.RollbackCommand;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Output;
+import org.rouse.cli.terminal.Printer;
 import org.rouse.cli.watching.AlarmsCommand;
 import org.rouse.cli.watching.AuditCommand;
 import org.rouse.cli.watching.BatteriesCommand;
@@ -195,7 +195,7 @@ public final class Main {
         CommandLine line = new CommandLine(new Main());
         // The JVM puts this for whatever bytes it cannot decode, which would make different keys and texts the same.
         if (Arrays.stream(arguments).anyMatch(argument -> argument.contains("\uFFFD"))) {
-            Output.report(
+            Printer.report(
                     line.setErr(err),
                     "an argument is not text in this locale's encoding; write it in UTF-8, and set LC_ALL=C.UTF-8");
             return Exit.BAD_INPUT;
@@ -222,7 +222,7 @@ public final class Main {
 
     private static int explain(ParameterException mistake, Set<String> commands) {
         CommandLine command = mistake.getCommandLine();
-        Output.report(command, mistake.getMessage());
+        Printer.report(command, mistake.getMessage());
         // Among this many commands, picocli's measure of likeness misses even two swapped letters.
         String nearest = command.getParent() == null
                         && mistake instanceof UnmatchedArgumentException unmatched
@@ -241,28 +241,28 @@ public final class Main {
     private static int explain(Exception thrown, CommandLine command) throws Exception {
         Exception failure = thrown instanceof UncheckedIOException unchecked ? unchecked.getCause() : thrown;
         if (failure instanceof Exit exit) {
-            Output.report(command, exit.getMessage());
+            Printer.report(command, exit.getMessage());
             return exit.code();
         }
         if (failure instanceof NoAnswerException) {
-            Output.report(command, failure.getMessage());
+            Printer.report(command, failure.getMessage());
             return Exit.FAILED;
         }
         if (failure instanceof SiteMistakes wrong) {
-            Output.report(
+            Printer.report(
                     command, wrong.mistakes().stream().map(Mistake::toString).toList());
         } else if (failure instanceof RejectedException rejected) {
             if (rejected.mistakes().size() > 1) {
-                Output.report(command, rejected.mistakes());
+                Printer.report(command, rejected.mistakes());
             } else {
-                Output.report(command, rejected.getMessage());
+                Printer.report(command, rejected.getMessage());
             }
         } else if (failure instanceof NoSuchFileException missing) {
-            Output.report(command, "there is no " + missing.getMessage());
+            Printer.report(command, "there is no " + missing.getMessage());
         } else if (failure instanceof AccessDeniedException denied) {
-            Output.report(command, "this user may not use " + denied.getMessage());
+            Printer.report(command, "this user may not use " + denied.getMessage());
         } else if (failure instanceof IOException || failure instanceof IllegalArgumentException) {
-            Output.report(command, failure.getMessage());
+            Printer.report(command, failure.getMessage());
         } else {
             throw thrown;
         }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Answers;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Output;
+import org.rouse.cli.terminal.Printer;
 import org.rouse.client.Bag;
 import org.rouse.client.Hold;
 import picocli.CommandLine.Command;
@@ -42,7 +42,7 @@ public final class RdCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Output output;
+    private Printer output;
 
     @Override
     public Integer call() throws IOException {
@@ -54,7 +54,7 @@ public final class RdCommand implements Callable<Integer> {
                     .collect(Collectors.joining("\n")));
         }
         if (shown == 0 || (shown == limit && shown < bag.size())) {
-            output.progress("Showing " + shown + " of the " + Output.count(bag.size(), "tuple") + " in " + name + ".");
+            output.progress("Showing " + shown + " of the " + Printer.count(bag.size(), "tuple") + " in " + name + ".");
         }
         if (bag.health() != null && !bag.health().equals("ok")) {
             output.progress(name + " shows " + bag.health()

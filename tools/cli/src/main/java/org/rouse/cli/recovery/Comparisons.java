@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Columns;
-import org.rouse.cli.terminal.Output;
+import org.rouse.cli.terminal.Printer;
 import org.rouse.client.Maintenance;
 import org.rouse.client.Paused;
 
@@ -16,7 +16,7 @@ final class Comparisons {
     private Comparisons() {}
 
     /** It ends because a shard gives up on each device that does not answer. */
-    static List<Paused> await(Maintenance maintenance, @Nullable String building, boolean afresh, Output output)
+    static List<Paused> await(Maintenance maintenance, @Nullable String building, boolean afresh, Printer output)
             throws InterruptedException {
         for (int poll = 1; ; poll++) {
             List<Paused> paused = maintenance.compare(building, afresh && poll == 1);
@@ -25,13 +25,13 @@ final class Comparisons {
                 return paused;
             }
             if (poll % POLLS_A_REPORT == 0) {
-                output.progress("waiting for " + Output.count(waiting, "device"));
+                output.progress("waiting for " + Printer.count(waiting, "device"));
             }
             Thread.sleep(POLL_MS);
         }
     }
 
-    static void show(List<Paused> paused, Output output) {
+    static void show(List<Paused> paused, Printer output) {
         output.result(
                 Map.of("paused", paused),
                 () -> paused.isEmpty()

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Output;
+import org.rouse.cli.terminal.Printer;
 import org.rouse.site.Mistake;
 import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
@@ -22,7 +22,7 @@ public final class CheckCommand implements Callable<Integer> {
     private Path folder;
 
     @Mixin
-    private Output output;
+    private Printer output;
 
     @Override
     public Integer call() {
@@ -41,12 +41,12 @@ public final class CheckCommand implements Callable<Integer> {
                 () -> "No mistakes: "
                         + String.join(
                                 ", ",
-                                Output.count(checked.buildings(), "building"),
-                                Output.count(checked.gateways(), "gateway"),
-                                Output.count(checked.devices(), "device"),
-                                Output.count(checked.bags(), "store bag"),
-                                Output.count(checked.rules(), "rule"))
-                        + (checked.interlocks() == 0 ? "" : ", " + Output.count(checked.interlocks(), "interlock"))
+                                Printer.count(checked.buildings(), "building"),
+                                Printer.count(checked.gateways(), "gateway"),
+                                Printer.count(checked.devices(), "device"),
+                                Printer.count(checked.bags(), "store bag"),
+                                Printer.count(checked.rules(), "rule"))
+                        + (checked.interlocks() == 0 ? "" : ", " + Printer.count(checked.interlocks(), "interlock"))
                         + ".");
         return Exit.FINE;
     }

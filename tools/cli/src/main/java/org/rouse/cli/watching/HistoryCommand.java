@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Output;
+import org.rouse.cli.terminal.Printer;
 import org.rouse.cli.terminal.SiteTimes;
 import org.rouse.client.Actions;
 import org.rouse.client.RouseClient;
@@ -60,7 +60,7 @@ public final class HistoryCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Output output;
+    private Printer output;
 
     @Override
     public Integer call() throws IOException {
@@ -85,7 +85,7 @@ public final class HistoryCommand implements Callable<Integer> {
                 () -> csv ? AuditTable.of(shown) : text(shown));
         recalled.missed()
                 .forEach((building, missed) -> output.progress("This may not be all: no member of " + building
-                        + " that answers has " + Output.count(missed, "earlier decision") + "."));
+                        + " that answers has " + Printer.count(missed, "earlier decision") + "."));
         if (actions.forgottenUntil() != null) {
             output.progress(
                     "This may not be all: the record up to " + actions.forgottenUntil()

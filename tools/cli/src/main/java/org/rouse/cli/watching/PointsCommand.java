@@ -9,7 +9,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Columns;
-import org.rouse.cli.terminal.Output;
+import org.rouse.cli.terminal.Printer;
 import org.rouse.cli.terminal.SiteTimes;
 import org.rouse.client.PointState;
 import org.rouse.client.RouseClient;
@@ -38,7 +38,7 @@ public final class PointsCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Output output;
+    private Printer output;
 
     @Override
     public Integer call() throws IOException {

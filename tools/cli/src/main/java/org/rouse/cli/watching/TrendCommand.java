@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Output;
+import org.rouse.cli.terminal.Printer;
 import org.rouse.cli.terminal.SiteTimes;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
@@ -72,7 +72,7 @@ public final class TrendCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Output output;
+    private Printer output;
 
     private final Map<List<String>, Trends.Series> gathered = new LinkedHashMap<>();
     private boolean hasHeading;
