@@ -18,7 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.hardware.LockObserver;
 import org.rouse.launch.node.DeviceWatcher;
 import org.rouse.launch.node.DevicesShell;
@@ -91,7 +91,7 @@ public final class DevicesCommand implements Callable<Integer> {
     private boolean show;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -109,7 +109,7 @@ public final class DevicesCommand implements Callable<Integer> {
         }
         output.result(
                 Map.of("devices", shell.deviceCount()),
-                () -> "running " + Printer.count(shell.deviceCount(), "device") + " on the radio at " + radio);
+                () -> "running " + Terminal.count(shell.deviceCount(), "device") + " on the radio at " + radio);
         BufferedReader typed = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         for (String line = typed.readLine(); line != null; line = typed.readLine()) {
             try {

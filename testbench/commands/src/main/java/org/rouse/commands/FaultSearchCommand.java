@@ -5,7 +5,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.simulation.search.FaultSearch;
 import org.rouse.simulation.soak.Soak;
 import org.rouse.simulation.soak.Sweep;
@@ -43,7 +43,7 @@ public final class FaultSearchCommand implements Callable<Integer> {
     private @Nullable Path out;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() {
@@ -65,9 +65,9 @@ public final class FaultSearchCommand implements Callable<Integer> {
                 totals,
                 () -> String.join(
                                 ", ",
-                                Printer.count(totals.seeds(), "seed"),
-                                Printer.count(totals.faults(), "fault"),
-                                Printer.count(totals.commits(), "commit"))
+                                Terminal.count(totals.seeds(), "seed"),
+                                Terminal.count(totals.faults(), "fault"),
+                                Terminal.count(totals.commits(), "commit"))
                         + (totals.failed().isEmpty()
                                 ? "; every promise held"
                                 : "; " + totals.failed().size() + " failed. See one with: rouse fault-search " + mode

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.launch.hosts.Hosts;
 import org.rouse.launch.hosts.OutsideFaults;
 import picocli.CommandLine.Command;
@@ -26,12 +26,12 @@ public final class FaultsCommand implements Callable<Integer> {
     private Path out;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {
         int lines = OutsideFaults.note(table, Hosts.read(hosts), out);
-        output.result(Map.of("lines", lines), () -> "Noted " + Printer.count(lines, "line") + " in " + out + ".");
+        output.result(Map.of("lines", lines), () -> "Noted " + Terminal.count(lines, "line") + " in " + out + ".");
         return Exit.FINE;
     }
 }

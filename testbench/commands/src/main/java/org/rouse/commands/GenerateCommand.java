@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
@@ -113,7 +113,7 @@ public final class GenerateCommand implements Callable<Integer> {
     private CommandSpec spec;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() {
@@ -128,8 +128,9 @@ public final class GenerateCommand implements Callable<Integer> {
                 scenario.stimuli().size());
         output.result(
                 written,
-                () -> "Wrote " + Printer.count(written.devices(), "device") + ", "
-                        + Printer.count(written.rules(), "rule") + " and " + Printer.count(written.stimuli(), "reading")
+                () -> "Wrote " + Terminal.count(written.devices(), "device") + ", "
+                        + Terminal.count(written.rules(), "rule") + " and "
+                        + Terminal.count(written.stimuli(), "reading")
                         + " to " + folder + ".");
         return Exit.FINE;
     }
@@ -178,7 +179,7 @@ public final class GenerateCommand implements Callable<Integer> {
     }
 
     private void announce(int cellCount) {
-        output.progress("Writing " + name + " with " + Printer.count(cellCount, "cell") + "...");
+        output.progress("Writing " + name + " with " + Terminal.count(cellCount, "cell") + "...");
     }
 
     private void refuse(String... options) {

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.rouse.cli.nodes.ProtocolOption;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.launch.hosts.Hosts;
 import org.rouse.launch.hosts.MachineShare;
 import picocli.CommandLine.Command;
@@ -54,7 +54,7 @@ public final class HostCommand implements Callable<Integer> {
     private ProtocolOption protocol;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

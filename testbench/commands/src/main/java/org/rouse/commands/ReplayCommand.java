@@ -21,8 +21,8 @@ import org.rouse.cli.asking.ParallelRequests;
 import org.rouse.cli.site.SiteInForce;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
 import org.rouse.cli.terminal.SiteTimes;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.RouseClient;
 import org.rouse.coordinator.plans.SiteChangePreview;
 import org.rouse.sequences.Renaming;
@@ -60,7 +60,7 @@ public final class ReplayCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {
@@ -114,7 +114,7 @@ public final class ReplayCommand implements Callable<Integer> {
                         unplayed),
                 () -> scopes.isEmpty()
                         ? "No rule, interlock or limit alarm differs from version " + version + "."
-                        : "Played " + Printer.count(past.readings(), "reading") + " to version " + version
+                        : "Played " + Terminal.count(past.readings(), "reading") + " to version " + version
                                 + " and to the edited site. "
                                 + text(differences, unplayed.isEmpty() && !past.isIncomplete(), times)
                                 + text(unplayed));
@@ -138,7 +138,7 @@ public final class ReplayCommand implements Callable<Integer> {
     private static String text(Set<String> unplayed) {
         return unplayed.isEmpty()
                 ? ""
-                : "\nThis is not all: " + Printer.count(unplayed.size(), "transaction")
+                : "\nThis is not all: " + Terminal.count(unplayed.size(), "transaction")
                         + " could not be played to the version in force.\n  "
                         + unplayed.stream().limit(MOST_SHOWN).collect(Collectors.joining("\n  "));
     }
@@ -162,9 +162,9 @@ public final class ReplayCommand implements Callable<Integer> {
                                         + (found.apartMs() == 0
                                                 ? ""
                                                 : "; apart for "
-                                                        + Printer.count((found.apartMs() + 999) / 1000, "second")
+                                                        + Terminal.count((found.apartMs() + 999) / 1000, "second")
                                                         + " in all")));
-        return Printer.count(differences.size(), "difference") + ":\n" + rows
+        return Terminal.count(differences.size(), "difference") + ":\n" + rows
                 + (differences.size() > MOST_SHOWN ? "\n--json has the rest." : "");
     }
 }

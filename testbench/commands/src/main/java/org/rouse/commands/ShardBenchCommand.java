@@ -4,7 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.simulation.capacity.ShardBench;
 import picocli.CommandLine.Command;
@@ -31,7 +31,7 @@ public final class ShardBenchCommand implements Callable<Integer> {
     private int warmLaps = 1;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() {

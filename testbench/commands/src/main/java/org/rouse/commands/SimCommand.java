@@ -5,7 +5,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.nodes.ProtocolOption;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.simulation.Simulation;
 import org.rouse.simulation.play.Progress;
 import picocli.CommandLine.Command;
@@ -35,7 +35,7 @@ public final class SimCommand implements Callable<Integer> {
     private ProtocolOption protocol;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     private Progress.@Nullable Stage shownStage;
     private long shownNs;

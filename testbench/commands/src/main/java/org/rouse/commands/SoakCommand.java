@@ -5,7 +5,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.simulation.soak.Soak;
 import org.rouse.simulation.soak.Sweep;
 import org.rouse.simulation.wired.ValveSoak;
@@ -74,7 +74,7 @@ public final class SoakCommand implements Callable<Integer> {
     private boolean plant;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     private long done;
 
@@ -118,10 +118,10 @@ public final class SoakCommand implements Callable<Integer> {
                 totals,
                 () -> String.join(
                                 ", ",
-                                Printer.count(totals.seeds(), "seed"),
-                                Printer.count(totals.faults(), "fault"),
-                                Printer.count(totals.commits(), "commit"),
-                                Printer.count(totals.aborts(), "abort"))
+                                Terminal.count(totals.seeds(), "seed"),
+                                Terminal.count(totals.faults(), "fault"),
+                                Terminal.count(totals.commits(), "commit"),
+                                Terminal.count(totals.aborts(), "abort"))
                         + (totals.failed().isEmpty()
                                 ? "; every promise held"
                                 : "; " + totals.failed().size() + " failed. See one with: rouse soak --from "
@@ -169,7 +169,7 @@ public final class SoakCommand implements Callable<Integer> {
             output.progress("seed " + verdict.seed() + ": " + verdict.failures().get(0));
         }
         if (++done % PROGRESS_EVERY == 0) {
-            output.progress(Printer.count(done, "seed") + " done");
+            output.progress(Terminal.count(done, "seed") + " done");
         }
     }
 }

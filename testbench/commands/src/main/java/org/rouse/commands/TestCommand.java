@@ -8,7 +8,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.sequences.JunitReport;
 import org.rouse.sequences.SiteTests;
 import org.rouse.sequences.TestOutcome;
@@ -33,7 +33,7 @@ public final class TestCommand implements Callable<Integer> {
     private @Nullable Path junit;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     private record Tested(long passed, long failed, List<TestOutcome> tests) {}
 
@@ -49,7 +49,7 @@ public final class TestCommand implements Callable<Integer> {
                 tested,
                 () -> outcomes.stream()
                                 .map(outcome -> outcome.text(timeline) + "\n")
-                                .collect(Collectors.joining()) + Printer.count(passed, "test") + " passed, "
+                                .collect(Collectors.joining()) + Terminal.count(passed, "test") + " passed, "
                         + tested.failed() + " failed.");
         if (junit != null) {
             try {

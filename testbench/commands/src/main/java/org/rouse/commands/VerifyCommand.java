@@ -3,7 +3,7 @@ package org.rouse.commands;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.verification.Verifier;
 import org.rouse.verification.report.Report;
 import picocli.CommandLine.Command;
@@ -17,7 +17,7 @@ public final class VerifyCommand implements Callable<Integer> {
     private Path folder;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() {
@@ -26,7 +26,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     /** Prints a record's report, and gives the exit code that goes with it. */
-    static int verdict(Printer output, Report report) {
+    static int verdict(Terminal output, Report report) {
         output.result(report.json(), report::summary);
         return report.passed() ? Exit.FINE : Exit.FAILED;
     }

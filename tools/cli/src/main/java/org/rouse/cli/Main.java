@@ -52,7 +52,7 @@ import org.rouse.cli.site.KeysCommand;
 import org.rouse.cli.site.PlanCommand;
 import org.rouse.cli.site.RollbackCommand;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.cli.watching.AlarmsCommand;
 import org.rouse.cli.watching.AuditCommand;
 import org.rouse.cli.watching.BatteriesCommand;
@@ -195,7 +195,7 @@ public final class Main {
         CommandLine line = new CommandLine(new Main());
         // The JVM puts this for whatever bytes it cannot decode, which would make different keys and texts the same.
         if (Arrays.stream(arguments).anyMatch(argument -> argument.contains("\uFFFD"))) {
-            Printer.report(
+            Terminal.report(
                     line.setErr(err),
                     "an argument is not text in this locale's encoding; write it in UTF-8, and set LC_ALL=C.UTF-8");
             return Exit.BAD_INPUT;
@@ -222,7 +222,7 @@ public final class Main {
 
     private static int explain(ParameterException mistake, Set<String> commands) {
         CommandLine command = mistake.getCommandLine();
-        Printer.report(command, mistake.getMessage());
+        Terminal.report(command, mistake.getMessage());
         // Among this many commands, picocli's measure of likeness misses even two swapped letters.
         String nearest = command.getParent() == null
                         && mistake instanceof UnmatchedArgumentException unmatched
@@ -241,28 +241,28 @@ public final class Main {
     private static int explain(Exception thrown, CommandLine command) throws Exception {
         Exception failure = thrown instanceof UncheckedIOException unchecked ? unchecked.getCause() : thrown;
         if (failure instanceof Exit exit) {
-            Printer.report(command, exit.getMessage());
+            Terminal.report(command, exit.getMessage());
             return exit.code();
         }
         if (failure instanceof NoAnswerException) {
-            Printer.report(command, failure.getMessage());
+            Terminal.report(command, failure.getMessage());
             return Exit.FAILED;
         }
         if (failure instanceof SiteMistakes wrong) {
-            Printer.report(
+            Terminal.report(
                     command, wrong.mistakes().stream().map(Mistake::toString).toList());
         } else if (failure instanceof RejectedException rejected) {
             if (rejected.mistakes().size() > 1) {
-                Printer.report(command, rejected.mistakes());
+                Terminal.report(command, rejected.mistakes());
             } else {
-                Printer.report(command, rejected.getMessage());
+                Terminal.report(command, rejected.getMessage());
             }
         } else if (failure instanceof NoSuchFileException missing) {
-            Printer.report(command, "there is no " + missing.getMessage());
+            Terminal.report(command, "there is no " + missing.getMessage());
         } else if (failure instanceof AccessDeniedException denied) {
-            Printer.report(command, "this user may not use " + denied.getMessage());
+            Terminal.report(command, "this user may not use " + denied.getMessage());
         } else if (failure instanceof IOException || failure instanceof IllegalArgumentException) {
-            Printer.report(command, failure.getMessage());
+            Terminal.report(command, failure.getMessage());
         } else {
             throw thrown;
         }

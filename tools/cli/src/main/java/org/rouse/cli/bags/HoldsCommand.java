@@ -16,7 +16,7 @@ import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Answers;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Answer;
 import org.rouse.client.Hold;
 import org.rouse.client.NoAnswerException;
@@ -49,7 +49,7 @@ public final class HoldsCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Mixin
     private WhyOption why;
@@ -99,7 +99,7 @@ public final class HoldsCommand implements Callable<Integer> {
         long released = answers.stream().filter(Answer::committed).count();
         output.result(
                 Map.of("answers", answers),
-                () -> "Released " + released + " of the " + Printer.count(theirs.size(), "hold") + " of " + whose
+                () -> "Released " + released + " of the " + Terminal.count(theirs.size(), "hold") + " of " + whose
                         + ".");
         return released == theirs.size() && released > 0;
     }

@@ -2,7 +2,7 @@ package org.rouse.cli.bags;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -20,7 +20,7 @@ public final class PutCommand implements Callable<Integer> {
     private TransactionOptions transactionOptions;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Answers;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Bag;
 import org.rouse.client.Hold;
 import picocli.CommandLine.Command;
@@ -42,7 +42,7 @@ public final class RdCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {
@@ -54,7 +54,8 @@ public final class RdCommand implements Callable<Integer> {
                     .collect(Collectors.joining("\n")));
         }
         if (shown == 0 || (shown == limit && shown < bag.size())) {
-            output.progress("Showing " + shown + " of the " + Printer.count(bag.size(), "tuple") + " in " + name + ".");
+            output.progress(
+                    "Showing " + shown + " of the " + Terminal.count(bag.size(), "tuple") + " in " + name + ".");
         }
         if (bag.health() != null && !bag.health().equals("ok")) {
             output.progress(name + " shows " + bag.health()

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Answers;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Answer;
 import org.rouse.client.NoAnswerException;
 import picocli.CommandLine.Command;
@@ -50,7 +50,7 @@ public final class SetCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {

@@ -11,7 +11,7 @@ import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Answers;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Answer;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.RejectedException;
@@ -66,7 +66,7 @@ final class TransactionOptions {
     private ClusterOptions cluster;
 
     /** The argument is parsed here, so that it cannot bring a second line with it. */
-    int sendOne(Printer output, String verb, String bag, String fields) throws IOException, InterruptedException {
+    int sendOne(Terminal output, String verb, String bag, String fields) throws IOException, InterruptedException {
         String line = verb + " " + bag + " " + fields;
         if (RuleText.parseLines(line).size() != 1) {
             throw Exit.badInput(verb + " takes one bag and one tuple; use 'rouse txn' for more");
@@ -74,7 +74,7 @@ final class TransactionOptions {
         return send(output, line);
     }
 
-    int send(Printer output, String lines) throws IOException, InterruptedException {
+    int send(Terminal output, String lines) throws IOException, InterruptedException {
         String used = key == null ? UUID.randomUUID().toString() : key;
         Transaction transaction = new Transaction(used, withResets(lines), Duration.ofMillis(deadlineMs), priority);
         RouseClient client = why.client(cluster);
@@ -111,7 +111,7 @@ final class TransactionOptions {
         return Exit.failed(silence.getMessage() + ". There is no outcome yet; run this again with --key " + key);
     }
 
-    private static Answer awaitParts(Printer output, RouseClient client, String key, Answer first)
+    private static Answer awaitParts(Terminal output, RouseClient client, String key, Answer first)
             throws InterruptedException {
         output.progress("Committed; waiting for the devices...");
         Answer answer = first;

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.rules.Limits;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,7 +24,7 @@ public final class TxnCommand implements Callable<Integer> {
     private TransactionOptions transactionOptions;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -8,7 +8,7 @@ import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.NodeCertificate;
 import org.rouse.network.Credentials;
 import picocli.CommandLine.Command;
@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "certificate", description = "List and revoke the certificates of coordinators and gateways.")
 public final class CertificateCommand {
     @Command(description = "List each node's newest certificate that the cluster has seen.")
-    int list(@Mixin ClusterOptions cluster, @Mixin Printer output) throws IOException {
+    int list(@Mixin ClusterOptions cluster, @Mixin Terminal output) throws IOException {
         List<NodeCertificate> certificates = cluster.client().certificates();
         Columns rows = new Columns("node", "renewals", "state", "until");
         certificates.forEach(one -> rows.add(
@@ -35,7 +35,7 @@ public final class CertificateCommand {
             @Parameters(paramLabel = "NODE", description = "A gateway's name, or one like coordinator-2.") String node,
             @Mixin WhyOption why,
             @Mixin ClusterOptions cluster,
-            @Mixin Printer output)
+            @Mixin Terminal output)
             throws IOException {
         if (Credentials.exist(cluster.credentials())) {
             why.client(cluster)

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.api.ApiServer;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.coordinator.CoordinatorNode;
 import org.rouse.network.NodeCredentials;
 import org.rouse.node.Addresses;
@@ -83,7 +83,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
     private boolean forceRecovery;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -10,7 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.node.Addresses;
 import org.rouse.node.ClusterFile;
 import org.rouse.node.ClusterWatch;
@@ -65,7 +65,7 @@ public final class GatewayCommand implements Callable<Integer> {
     private ProtocolOption protocol;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -12,7 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Urls;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.network.Credentials;
@@ -62,7 +62,7 @@ public final class InitCommand implements Callable<Integer> {
     private List<URI> servers = new ArrayList<>();
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {
@@ -117,8 +117,8 @@ public final class InitCommand implements Callable<Integer> {
     private record Issued(
             String folder, boolean created, int coordinators, int gateways, RenewalOptions.Renewed renewed) {
         String text() {
-            String summary = "Issued certificates for " + Printer.count(coordinators, "coordinator") + " and "
-                    + Printer.count(gateways, "gateway") + " in " + folder + "." + renewed.steps();
+            String summary = "Issued certificates for " + Terminal.count(coordinators, "coordinator") + " and "
+                    + Terminal.count(gateways, "gateway") + " in " + folder + "." + renewed.steps();
             return !created ? summary : summary + """
 
 

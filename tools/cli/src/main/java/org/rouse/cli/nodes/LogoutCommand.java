@@ -7,7 +7,7 @@ import java.util.concurrent.Callable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.RejectedException;
 import org.rouse.network.Credentials;
 import picocli.CommandLine.Command;
@@ -20,7 +20,7 @@ public final class LogoutCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Mixin
     private WhyOption why;

@@ -5,7 +5,7 @@ import java.util.Map;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -17,7 +17,7 @@ public final class MemberCommand {
             @Parameters(paramLabel = "NAME", description = "Such as coordinator-4.") String name,
             @Mixin WhyOption why,
             @Mixin ClusterOptions cluster,
-            @Mixin Printer output)
+            @Mixin Terminal output)
             throws IOException {
         why.client(cluster).addCoordinator(name);
         output.result(Map.of("name", name), () -> "Added " + name + "; 'rouse status' shows replicas move to it.");
@@ -29,7 +29,7 @@ public final class MemberCommand {
             @Parameters(paramLabel = "NAME") String name,
             @Mixin WhyOption why,
             @Mixin ClusterOptions cluster,
-            @Mixin Printer output)
+            @Mixin Terminal output)
             throws IOException {
         why.client(cluster).removeCoordinator(name);
         output.result(
@@ -42,7 +42,7 @@ public final class MemberCommand {
             @Parameters(paramLabel = "N", description = "5 or 3.") int replicas,
             @Mixin WhyOption why,
             @Mixin ClusterOptions cluster,
-            @Mixin Printer output)
+            @Mixin Terminal output)
             throws IOException {
         why.client(cluster).setReplicas(replicas);
         output.result(

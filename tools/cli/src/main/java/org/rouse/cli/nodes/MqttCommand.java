@@ -9,7 +9,7 @@ import org.rouse.broker.BrokerSettings;
 import org.rouse.broker.ClientCertificate;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Urls;
 import org.rouse.mqtt.Bridge;
 import picocli.CommandLine.Command;
@@ -60,7 +60,7 @@ public final class MqttCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -12,7 +12,7 @@ import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Token;
 import org.rouse.site.WrittenDurations;
 import picocli.CommandLine.Command;
@@ -46,7 +46,7 @@ public final class TokenCommand {
             @Option(names = "--safety", description = "Let it use the priority safety.") boolean safety,
             @Mixin WhyOption why,
             @Mixin ClusterOptions cluster,
-            @Mixin Printer output)
+            @Mixin Terminal output)
             throws IOException {
         Token token = why.client(cluster).createToken(name, roles, safety, expires == null ? null : expiry(expires));
         output.progress("Made " + token + ". Its secret is not shown again.");
@@ -55,7 +55,7 @@ public final class TokenCommand {
     }
 
     @Command(description = "List the tokens, and the sessions of people who have signed in.")
-    int list(@Mixin ClusterOptions cluster, @Mixin Printer output) throws IOException {
+    int list(@Mixin ClusterOptions cluster, @Mixin Terminal output) throws IOException {
         List<Token> tokens = cluster.client().tokens();
         Columns rows = new Columns("name", "role", "safety", "expires", "kind");
         tokens.forEach(token -> rows.add(
@@ -73,7 +73,7 @@ public final class TokenCommand {
             @Parameters(paramLabel = "NAME") String name,
             @Mixin WhyOption why,
             @Mixin ClusterOptions cluster,
-            @Mixin Printer output)
+            @Mixin Terminal output)
             throws IOException {
         why.client(cluster).revokeToken(name);
         output.result(Map.of("name", name), () -> "Revoked " + name + ".");

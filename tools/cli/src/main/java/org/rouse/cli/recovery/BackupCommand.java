@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -22,7 +22,7 @@ public final class BackupCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {
@@ -42,7 +42,7 @@ public final class BackupCommand implements Callable<Integer> {
         }
         output.result(
                 Map.of("file", file.toString(), "bytes", bytes),
-                () -> "Saved " + Printer.count(bytes, "byte") + " to " + file
+                () -> "Saved " + Terminal.count(bytes, "byte") + " to " + file
                         + ". The history is not in it; export that with 'rouse history --since WHEN --csv'.");
         return Exit.FINE;
     }

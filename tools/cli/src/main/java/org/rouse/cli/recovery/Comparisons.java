@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Columns;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Maintenance;
 import org.rouse.client.Paused;
 
@@ -16,7 +16,7 @@ final class Comparisons {
     private Comparisons() {}
 
     /** It ends because a shard gives up on each device that does not answer. */
-    static List<Paused> await(Maintenance maintenance, @Nullable String building, boolean afresh, Printer output)
+    static List<Paused> await(Maintenance maintenance, @Nullable String building, boolean afresh, Terminal output)
             throws InterruptedException {
         for (int poll = 1; ; poll++) {
             List<Paused> paused = maintenance.compare(building, afresh && poll == 1);
@@ -25,13 +25,13 @@ final class Comparisons {
                 return paused;
             }
             if (poll % POLLS_A_REPORT == 0) {
-                output.progress("waiting for " + Printer.count(waiting, "device"));
+                output.progress("waiting for " + Terminal.count(waiting, "device"));
             }
             Thread.sleep(POLL_MS);
         }
     }
 
-    static void show(List<Paused> paused, Printer output) {
+    static void show(List<Paused> paused, Terminal output) {
         output.result(
                 Map.of("paused", paused),
                 () -> paused.isEmpty()

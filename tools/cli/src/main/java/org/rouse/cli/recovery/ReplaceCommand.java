@@ -10,7 +10,7 @@ import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.site.HarmScreen;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Maintenance;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
@@ -46,7 +46,7 @@ public final class ReplaceCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {

@@ -8,7 +8,7 @@ import java.util.concurrent.Callable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Maintenance;
 import org.rouse.client.Paused;
 import picocli.CommandLine.Command;
@@ -45,7 +45,7 @@ public final class RestoreCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -65,7 +65,7 @@ public final class RestoreCommand implements Callable<Integer> {
                                 + ". Make good those that matter before 'rouse resume', which ends every hold that the store lacks.");
             }
         });
-        output.progress("Restored and paused " + Printer.count(paused.size(), "building") + ".");
+        output.progress("Restored and paused " + Terminal.count(paused.size(), "building") + ".");
         Comparisons.show(Comparisons.await(maintenance, null, true, output), output);
         return Exit.FINE;
     }

@@ -9,7 +9,7 @@ import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.ParallelRequests;
 import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Maintenance;
 import org.rouse.client.Paused;
 import picocli.CommandLine.Command;
@@ -36,7 +36,7 @@ public final class ResumeCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -7,7 +7,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.AppliedSite;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
@@ -43,7 +43,7 @@ public final class ApplyCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {
@@ -56,7 +56,7 @@ public final class ApplyCommand implements Callable<Integer> {
                 edit.base(),
                 harm.waivers(),
                 client);
-        output.progress("Sending " + Printer.count(files.size(), "file") + ", and waiting for every building...");
+        output.progress("Sending " + Terminal.count(files.size(), "file") + ", and waiting for every building...");
         AppliedSite applied;
         try {
             applied = client.apply(files, why, judged, harm.waivers());
@@ -74,8 +74,8 @@ public final class ApplyCommand implements Callable<Integer> {
         output.result(
                 applied,
                 () -> "Version " + applied.version() + (applied.changed() ? " is" : " was already") + " in force: "
-                        + Printer.count(applied.buildings(), "building") + ", "
-                        + Printer.count(applied.devices(), "device") + ", " + Printer.count(applied.rules(), "rule")
+                        + Terminal.count(applied.buildings(), "building") + ", "
+                        + Terminal.count(applied.devices(), "device") + ", " + Terminal.count(applied.rules(), "rule")
                         + ".");
         return Exit.FINE;
     }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.site.Mistake;
 import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
@@ -22,7 +22,7 @@ public final class CheckCommand implements Callable<Integer> {
     private Path folder;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() {
@@ -41,12 +41,12 @@ public final class CheckCommand implements Callable<Integer> {
                 () -> "No mistakes: "
                         + String.join(
                                 ", ",
-                                Printer.count(checked.buildings(), "building"),
-                                Printer.count(checked.gateways(), "gateway"),
-                                Printer.count(checked.devices(), "device"),
-                                Printer.count(checked.bags(), "store bag"),
-                                Printer.count(checked.rules(), "rule"))
-                        + (checked.interlocks() == 0 ? "" : ", " + Printer.count(checked.interlocks(), "interlock"))
+                                Terminal.count(checked.buildings(), "building"),
+                                Terminal.count(checked.gateways(), "gateway"),
+                                Terminal.count(checked.devices(), "device"),
+                                Terminal.count(checked.bags(), "store bag"),
+                                Terminal.count(checked.rules(), "rule"))
+                        + (checked.interlocks() == 0 ? "" : ", " + Terminal.count(checked.interlocks(), "interlock"))
                         + ".");
         return Exit.FINE;
     }

@@ -8,7 +8,7 @@ import java.util.concurrent.Callable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.site.WrittenDurations;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +35,7 @@ public final class DisableCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {
@@ -43,7 +43,7 @@ public final class DisableCommand implements Callable<Integer> {
         List<String> rules = why.client(cluster).disable(rule, duration);
         output.result(
                 Map.of("rules", rules),
-                () -> Printer.count(rules.size(), "rule")
+                () -> Terminal.count(rules.size(), "rule")
                         + (duration.isZero() ? " enabled." : " disabled for " + time + "."));
         return Exit.FINE;
     }

@@ -10,7 +10,7 @@ import org.rouse.bacnet.client.ListedController;
 import org.rouse.bacnet.link.BacnetNode;
 import org.rouse.cli.nodes.BacnetOptions;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.importer.ControllerRows;
 import org.rouse.importer.SiteDraft;
 import org.rouse.node.Threads;
@@ -47,7 +47,7 @@ public final class DiscoverCommand implements Callable<Integer> {
     private DraftOptions options;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {
@@ -71,7 +71,7 @@ public final class DiscoverCommand implements Callable<Integer> {
         }
         for (ListedController controller : found.controllers()) {
             output.progress("Controller " + controller.device() + " at " + controller.address() + " has "
-                    + Printer.count(controller.objects().size(), "point") + ".");
+                    + Terminal.count(controller.objects().size(), "point") + ".");
             ControllerRows.add(controller, draft);
         }
         found.gaps().forEach(output::progress);

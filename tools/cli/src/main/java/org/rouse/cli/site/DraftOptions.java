@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.importer.SiteDraft;
 import picocli.CommandLine.Option;
 
@@ -30,7 +30,7 @@ final class DraftOptions {
         return new SiteDraft(building);
     }
 
-    void finish(SiteDraft draft, Printer output) throws IOException {
+    void finish(SiteDraft draft, Terminal output) throws IOException {
         if (folder != null) {
             draft.write(folder);
         }
@@ -47,8 +47,8 @@ final class DraftOptions {
                                 .map(table -> "# " + table.getKey() + "\n" + table.getValue())
                                 .collect(Collectors.joining("\n"))
                                 .strip()
-                        : "Wrote " + Printer.count(drafted.devices(), "device") + " and "
-                                + Printer.count(drafted.points(), "point") + " to " + folder + ". " + SiteDraft.NOTES
+                        : "Wrote " + Terminal.count(drafted.devices(), "device") + " and "
+                                + Terminal.count(drafted.points(), "point") + " to " + folder + ". " + SiteDraft.NOTES
                                 + " lists all that was assumed or left out.");
     }
 }

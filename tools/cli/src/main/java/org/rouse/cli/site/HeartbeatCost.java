@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.messages.Figures;
 import org.rouse.site.HeartbeatPolicy;
 import org.rouse.site.Site;
@@ -51,7 +51,7 @@ record HeartbeatCost(boolean changed, int devices, double mostOfAnAllowance, lon
                 : List.of(String.format(
                         Locale.ROOT,
                         "Heartbeats: %s, at up to %.0f%% of a battery allowance and %,d a minute in the busiest cell.",
-                        Printer.count(devices, "device"),
+                        Terminal.count(devices, "device"),
                         Math.ceil(100 * mostOfAnAllowance),
                         mostAMinute));
     }

@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.importer.BrickImport;
 import org.rouse.importer.EdeImport;
 import org.rouse.importer.SiteDraft;
@@ -33,7 +33,7 @@ public final class ImportCommand implements Callable<Integer> {
     private DraftOptions options;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {

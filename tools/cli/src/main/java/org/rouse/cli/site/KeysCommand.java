@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.AllDevices;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.network.Credentials;
 import org.rouse.rules.Glob;
 import org.rouse.rules.Names;
@@ -48,7 +48,7 @@ public final class KeysCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     private record Unit(String device, String cell, long hardwareId) {}
 

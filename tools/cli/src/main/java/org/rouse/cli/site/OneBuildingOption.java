@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.RouseClient;
 import org.rouse.rules.Names;
 import org.rouse.rules.Spelling;
@@ -54,7 +54,7 @@ final class OneBuildingOption {
                 .toList();
         if (!others.isEmpty()) {
             throw Exit.badInput(
-                    "this would also change " + Printer.count(others.size(), "other building") + ", such as "
+                    "this would also change " + Terminal.count(others.size(), "other building") + ", such as "
                             + others.get(0)
                             + ", through the tables, a rule that spans buildings, or a text that this release reads differently; apply that part by itself, without --building");
         }

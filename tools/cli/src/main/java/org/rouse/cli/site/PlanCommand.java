@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.ParallelRequests;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Hold;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
@@ -47,7 +47,7 @@ public final class PlanCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     private record InForce(
             RouseClient client, Status status, @Nullable SiteInForce site) {}
@@ -227,7 +227,7 @@ public final class PlanCommand implements Callable<Integer> {
 
     private static void list(List<String> lines, String verb, String noun, List<String> names) {
         if (!names.isEmpty()) {
-            lines.add(verb + ": " + Printer.count(names.size(), noun));
+            lines.add(verb + ": " + Terminal.count(names.size(), noun));
             names.stream().limit(NAMES_SHOWN).forEach(name -> lines.add("  " + name));
             if (names.size() > NAMES_SHOWN) {
                 lines.add("  and more; --json lists them all");

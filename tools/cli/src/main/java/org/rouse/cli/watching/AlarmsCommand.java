@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.WhyOption;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.AlarmWatch;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.OpenAlarm;
@@ -93,7 +93,7 @@ public final class AlarmsCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -12,8 +12,8 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
 import org.rouse.cli.terminal.SiteTimes;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Audit;
 import org.rouse.client.Records;
 import org.rouse.client.RouseClient;
@@ -69,7 +69,7 @@ public final class AuditCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     private final Set<String> missing = new TreeSet<>();
 

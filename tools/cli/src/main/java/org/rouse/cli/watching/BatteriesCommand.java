@@ -12,7 +12,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Columns;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Battery;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Rows;
@@ -55,7 +55,7 @@ public final class BatteriesCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {
@@ -84,7 +84,7 @@ public final class BatteriesCommand implements Callable<Integer> {
                                 worst.rows().stream()
                                         .map(BatteriesCommand::cells)
                                         .toList())
-                        : rows + "\n\n" + worst.rows().size() + " of " + Printer.count(worst.total(), "device")
+                        : rows + "\n\n" + worst.rows().size() + " of " + Terminal.count(worst.total(), "device")
                                 + ". The drain is an estimate from the parts and samples that each leader\nhas counted since it"
                                 + " took over, not the device's own count. Only \"low\" comes from the device.\nA due date needs the label battery_fitted in devices.csv.");
         return ListPages.exitCode(worst, output);

@@ -11,8 +11,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
 import org.rouse.cli.terminal.SiteTimes;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Actions;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
@@ -60,7 +60,7 @@ public final class HistoryCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {
@@ -85,7 +85,7 @@ public final class HistoryCommand implements Callable<Integer> {
                 () -> csv ? AuditTable.of(shown) : text(shown));
         recalled.missed()
                 .forEach((building, missed) -> output.progress("This may not be all: no member of " + building
-                        + " that answers has " + Printer.count(missed, "earlier decision") + "."));
+                        + " that answers has " + Terminal.count(missed, "earlier decision") + "."));
         if (actions.forgottenUntil() != null) {
             output.progress(
                     "This may not be all: the record up to " + actions.forgottenUntil()

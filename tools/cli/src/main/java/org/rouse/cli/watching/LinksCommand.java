@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Columns;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.LinkQuality;
 import org.rouse.client.Rows;
 import picocli.CommandLine.Command;
@@ -41,7 +41,7 @@ public final class LinksCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {
@@ -54,7 +54,7 @@ public final class LinksCommand implements Callable<Integer> {
                 worst,
                 () -> csv
                         ? AuditTable.sheet(HEADINGS, cells)
-                        : table + "\n\n" + cells.size() + " of " + Printer.count(worst.total(), "link")
+                        : table + "\n\n" + cells.size() + " of " + Terminal.count(worst.total(), "link")
                                 + ". A gateway learns a link from its traffic, so an idle device may not be listed.");
         return ListPages.exitCode(worst, output);
     }

@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Rows;
 
 /** Reads a list to its end, and says which buildings it lacks. */
@@ -26,7 +26,7 @@ final class ListPages {
         return new Rows<>(rows, rows.size(), false, List.copyOf(missing));
     }
 
-    static int exitCode(Rows<?> listed, Printer output) {
+    static int exitCode(Rows<?> listed, Terminal output) {
         if (listed.missing().isEmpty()) {
             return Exit.FINE;
         }

@@ -9,8 +9,8 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Columns;
-import org.rouse.cli.terminal.Printer;
 import org.rouse.cli.terminal.SiteTimes;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.PointState;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Rows;
@@ -38,7 +38,7 @@ public final class PointsCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {

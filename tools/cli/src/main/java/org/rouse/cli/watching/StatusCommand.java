@@ -10,7 +10,7 @@ import org.rouse.cli.asking.AllDevices;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Device;
 import org.rouse.client.OpenAlarm;
 import org.rouse.client.Status;
@@ -37,7 +37,7 @@ public final class StatusCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     @Override
     public Integer call() throws IOException {
@@ -74,10 +74,10 @@ public final class StatusCommand implements Callable<Integer> {
         }
         String heading = "As " + status.node() + " sees it. The catalog's leader is "
                 + Objects.requireNonNullElse(status.catalogLeader(), "UNKNOWN") + ".\nWith "
-                + Printer.count(status.replicas(), "replica") + " of each shard, the cluster can bear "
+                + Terminal.count(status.replicas(), "replica") + " of each shard, the cluster can bear "
                 + (status.failuresToSpare() == 0
                         ? "NO more failures"
-                        : Printer.count(status.failuresToSpare(), "more failure"))
+                        : Terminal.count(status.failuresToSpare(), "more failure"))
                 + ".\n\n" + nodes + "\n\n" + PlaceTables.of(status);
         if (knowsNothing(status)) {
             return heading
@@ -138,7 +138,7 @@ public final class StatusCommand implements Callable<Integer> {
                 .forEach(alarm -> notes.append("\nALARM " + alarm.kind() + " " + alarm.subject() + ": " + alarm.story()
                         + (alarm.shelved() == null ? "" : " (shelved)")));
         if (alarms.size() > ALARMS_SHOWN) {
-            notes.append("\n" + Printer.count(alarms.size() - ALARMS_SHOWN, "more alarm") + "; --json lists them");
+            notes.append("\n" + Terminal.count(alarms.size() - ALARMS_SHOWN, "more alarm") + "; --json lists them");
         }
         List<Status.BlockedRule> blocked = status.buildings().stream()
                 .flatMap(building ->
@@ -149,7 +149,7 @@ public final class StatusCommand implements Callable<Integer> {
                 .forEach(rule -> notes.append("\nBlocked: " + rule.rule() + " (" + rule.cause() + ")"));
         if (blocked.size() > ALARMS_SHOWN) {
             notes.append(
-                    "\n" + Printer.count(blocked.size() - ALARMS_SHOWN, "more blocked rule") + "; --json lists them");
+                    "\n" + Terminal.count(blocked.size() - ALARMS_SHOWN, "more blocked rule") + "; --json lists them");
         }
         return notes.isEmpty() ? "" : "\n" + notes;
     }

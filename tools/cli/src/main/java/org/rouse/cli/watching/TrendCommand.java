@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Columns;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
 import org.rouse.cli.terminal.SiteTimes;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Trends;
@@ -72,7 +72,7 @@ public final class TrendCommand implements Callable<Integer> {
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     private final Map<List<String>, Trends.Series> gathered = new LinkedHashMap<>();
     private boolean hasHeading;

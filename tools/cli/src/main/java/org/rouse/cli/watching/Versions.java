@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.rouse.cli.terminal.Columns;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Device;
 import org.rouse.client.Status;
 
@@ -37,7 +37,7 @@ final class Versions {
                         .collect(joining())
                 + speakers.entrySet().stream()
                         .map(version -> "\nRadio protocol " + version.getKey() + " on "
-                                + Printer.count(version.getValue(), "device") + ".")
+                                + Terminal.count(version.getValue(), "device") + ".")
                         .collect(joining());
     }
 
@@ -57,6 +57,6 @@ final class Versions {
     private static String told(List<String> gateways, boolean differ) {
         return differ && gateways.size() <= NAMES_SHOWN
                 ? String.join(", ", gateways)
-                : Printer.count(gateways.size(), "gateway");
+                : Terminal.count(gateways.size(), "gateway");
     }
 }

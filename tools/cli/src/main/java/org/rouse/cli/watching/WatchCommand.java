@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Answers;
 import org.rouse.cli.terminal.Exit;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Answer;
 import org.rouse.client.RouseClient;
 import picocli.CommandLine.Command;
@@ -33,7 +33,7 @@ public final class WatchCommand implements Callable<Integer>, RouseClient.Watche
     private ClusterOptions cluster;
 
     @Mixin
-    private Printer output;
+    private Terminal output;
 
     private boolean hasGap;
 
@@ -57,7 +57,7 @@ public final class WatchCommand implements Callable<Integer>, RouseClient.Watche
     @Override
     public boolean missed(String name, long count) {
         hasGap = true;
-        output.progress("Fell behind, and missed " + Printer.count(count, "outcome") + " of " + name + ".");
+        output.progress("Fell behind, and missed " + Terminal.count(count, "outcome") + " of " + name + ".");
         return true;
     }
 

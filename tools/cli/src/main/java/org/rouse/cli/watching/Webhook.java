@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.rouse.cli.terminal.Printer;
+import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.OpenAlarm;
 
 /**
@@ -77,7 +77,7 @@ final class Webhook {
     void post() throws IOException {
         for (News news = news(); news != null; news = news.isAll ? null : news()) {
             try {
-                receiver.post(Printer.json(Map.of(
+                receiver.post(Terminal.json(Map.of(
                         "opened",
                         news.opened.values(),
                         "acknowledged",

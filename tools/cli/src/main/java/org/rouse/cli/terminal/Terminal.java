@@ -17,7 +17,7 @@ import picocli.CommandLine.Spec;
 
 /** Where every command writes: results on standard output, as text or JSON, and progress on standard error. */
 @SuppressWarnings("NullAway.Init")
-public final class Printer {
+public final class Terminal {
     private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}&&[^\\n\\t]]");
 
     @Spec(Spec.Target.MIXEE)
