@@ -12,7 +12,7 @@ import java.util.function.ToIntFunction;
  */
 public record Release(String name, int newestVersion, ToIntFunction<String> since) {
     /** Earlier versions are read but never written, so a cluster leaves them with all of its nodes stopped. */
-    public static final int FIRST_ROLLING_VERSION = 3;
+    public static final int FIRST_ROLLING_VERSION = 5;
 
     public static final int NEWEST_VERSION = 6;
     public static final Release CURRENT =
@@ -44,7 +44,7 @@ public record Release(String name, int newestVersion, ToIntFunction<String> sinc
     /** For a node that cannot. The first release does not give its name. */
     public static String outdated(String node, String release) {
         return node + " runs release " + (release.isEmpty() ? "0.1.0" : release)
-                + ", and nothing older than 0.3.0 can work beside this release";
+                + ", and nothing older than 0.4.1 can work beside this release";
     }
 
     public void requireReadable(int version, String what) {

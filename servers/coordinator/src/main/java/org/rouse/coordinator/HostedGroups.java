@@ -321,7 +321,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
         if (mark.isOwed(newer)) {
             mark.make(this::randomId, peers::announce);
         }
-        transport.belongTo(newer.getCluster());
+        transport.belongTo(newer);
         reach.follow(newer);
         siteMap = newer.getSiteVersion() == directory.getSiteVersion() ? siteMap : KeptSites.of(newer);
         coordinators = newer.getCoordinatorsList().stream().map(Seat::getNode).collect(Collectors.toSet());

@@ -42,7 +42,7 @@ final class CommittedState implements ShardState.Listener {
     private final Indexer indexer;
     private ShardState state = new ShardState();
     private final KeyBook keys;
-    private volatile int version = Release.FIRST_ROLLING_VERSION;
+    private volatile int version = 1;
     private long steadyUs;
     private long wallUs;
     private final SteadyClock clock;
@@ -88,9 +88,9 @@ final class CommittedState implements ShardState.Listener {
         return clock;
     }
 
-    /** Any thread may ask. */
+    /** What a leader logs at, whatever the version of the data that it found. Any thread may ask. */
     int clusterVersion() {
-        return Math.max(version, host.clusterVersion());
+        return Math.max(Release.FIRST_ROLLING_VERSION, Math.max(version, host.clusterVersion()));
     }
 
     /** The cluster version of the last entry. */
@@ -204,7 +204,7 @@ final class CommittedState implements ShardState.Listener {
             recorder.writeTo(header);
         }
         chunks.add(header.build().toByteString());
-        MachineImage answers = version >= KeyBook.ON_DISK_SINCE_VERSION ? keys.image() : keys.imageWithoutFiles();
+        MachineImage answers = keys.image();
         chunks.addAll(answers.chunks());
         return () -> {
             chunks.addAll(1, List.of(unsafeWrap(plan.bytes()), unsafeWrap(stateSnapshot.encode(header.getFormat()))));

@@ -6,7 +6,6 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
-import org.rouse.shard.leading.StaleVotes;
 import org.rouse.shard.proto.Begun;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
@@ -35,7 +34,7 @@ record LeaderError(Alarm alarm, @Nullable Decided client, TxnId spareId, long st
                 .setFormat(committedState.clusterVersion())
                 .setSteadyUs(steadyUs)
                 .setWallUs(wallUs)
-                .setUncommitted(committedState.clusterVersion() >= StaleVotes.VERSION ? UNKNOWN_ENTRIES : 0)
+                .setUncommitted(UNKNOWN_ENTRIES)
                 .addFacts(Fact.newBuilder().setRaised(alarm.toBuilder().setSinceUs(wallUs)));
         if (client != null && committedState.keys().find(client.getDecision().getKey()) == null) {
             entry.addFacts(Fact.newBuilder().setDecided(aborted(client, committedState, wallUs)));

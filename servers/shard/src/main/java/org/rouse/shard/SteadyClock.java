@@ -118,7 +118,7 @@ final class SteadyClock {
             return clusterVersion >= 6 ? fact.setMayHaveLostUs(Math.max(0, lostUs)) : fact;
         }
         long missedUs = (loop.wallUs() - lastEntryWallUs) - (nowUs() - lastEntryUs);
-        return clusterVersion >= 5 && missedUs > -DATES_AGREE_WITHIN_US
+        return missedUs > -DATES_AGREE_WITHIN_US
                 ? fact.setAfterOutage(true)
                         .setOutageByDateUs(Math.max(0, missedUs))
                         .setOutageAtSteadyUs(lastEntryUs)

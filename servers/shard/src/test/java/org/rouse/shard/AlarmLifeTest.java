@@ -198,11 +198,10 @@ class AlarmLifeTest {
     }
 
     @Test
-    void aLiveAlarmFromBeforeAnUpgradeCannotBeDeletedAndIsMarkedAfterwards() {
+    void aLiveAlarmFromBeforeAnUpgradeIsMarkedAndClosesWithItsCause() {
         campus = campus(3);
         turnCause(Sort.ALARM_LINE);
-        assertThat(acknowledge(shown(Sort.ALARM_LINE).get(0), "ann").getMistake())
-                .contains("every coordinator is upgraded");
+        campus.log("a").inheritAllFrom(3);
 
         campus.clusterVersion = Release.NEWEST_VERSION;
         campus.pass(500);

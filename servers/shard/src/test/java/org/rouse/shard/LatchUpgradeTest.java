@@ -47,6 +47,7 @@ class LatchUpgradeTest {
         LatchedCampus site = new LatchedCampus(4);
         site.latch("hold a/fan ('v', 80)");
         site.latch("release a/fan ('v')");
+site.campus.log("a").inheritAllFrom(4);
         site.campus.clusterVersion = 6;
 
         assertThat(site.run(NORMAL, "put a/fan ('v', 1)").getOutcome()).isEqualTo(COMMITTED);

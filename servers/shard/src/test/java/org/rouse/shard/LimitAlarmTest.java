@@ -293,7 +293,8 @@ class LimitAlarmTest {
         long id = shown().get(0).getId();
         shelve(order("above", "defrosting"), 3_600_000);
         campus.pass(1_000);
-        campus.clusterVersion = Release.NEWEST_VERSION;
+        campus.log("a").inheritAllFrom(4);
+campus.clusterVersion = Release.NEWEST_VERSION;
         campus.pass(2_000);
         campus.gateway("a").sample("a/co2", 10);
         campus.pass(10_000);

@@ -154,13 +154,7 @@ class TimedPartsTest {
         assertThat(commits("a")).isNotEmpty().allMatch(Commit::hasStart);
     }
 
-    @Test
-    void aClusterThatIsStillAtVersion3CountsEachHoldFromWhenItIsHeard() {
-        campus = new TestCampus(0, 0, 3);
-        send(BOTH, 500);
-
-        assertThat(commits("a")).hasSize(2).noneMatch(Commit::hasStart);
-    }
+    
 
     private void boot(int revision) {
         campus.gateway("a").boot("a/lamp", revision);

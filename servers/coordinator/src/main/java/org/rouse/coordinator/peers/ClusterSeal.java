@@ -23,10 +23,10 @@ record ClusterSeal(long cluster) {
     }
 
     /** Null if the message is of another cluster, or only one end has yet taken up the identity that an upgrade drew. */
-    byte @Nullable [] remove(byte[] message, boolean mayLackIt) {
+    byte @Nullable [] remove(byte[] message) {
         int end = message.length - BYTES;
         if (end < 0 || !Arrays.equals(message, end, end + MARK.length, MARK, 0, MARK.length)) {
-            return cluster == 0 && mayLackIt ? message : null;
+            return null;
         }
         return ByteBuffer.wrap(message).getLong(end + MARK.length) == cluster ? Arrays.copyOf(message, end) : null;
     }

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.rouse.coordinator.proto.Directory;
 import org.rouse.messages.Release;
 import org.rouse.platform.Delays;
 import org.rouse.platform.Loop;
@@ -41,11 +42,14 @@ public final class GuardedTransport implements Transport {
     private final Transport transport;
     private final Predicate<String> isCoordinator;
     private final AtomicLong drops = new AtomicLong();
-    private final Map<String, TokenBucket> batteryAdmission = new ConcurrentHashMap<>();
+    private final Map<String, TokenBucket> rationByGateway = new ConcurrentHashMap<>();
     private volatile boolean allStarved;
     private volatile ClusterSeal seal = new ClusterSeal(0);
     private volatile Predicate<String> isWelcomeStranger = node -> false;
     private volatile boolean apart;
+/** The cluster has yet to rise to a version that this release writes, so a node must show that it can read that. */
+private volatile boolean mayHaveOutdatedNodes;
+
     /** By node, the newest cluster version in its last heartbeat. */
     private final Map<String, Integer> newestVersions = new ConcurrentHashMap<>();
 
@@ -91,9 +95,7 @@ public final class GuardedTransport implements Transport {
                 dropped(from, mailbox, "the sender is not one of this cluster's coordinators");
                 return;
             }
-            // Release 0.3.0 seals nothing until its cluster has an identity.
-            byte[] opened =
-                    gossip ? message : seal.remove(message, Release.worksBeside(newestVersions.getOrDefault(from, 0)));
+            byte[] opened = gossip ? message : isOutdated(from) ? null : seal.remove(message);
             // While a node fetches its first directory, this is no fault. The heartbeats show when it is one.
             if (opened != null) {
                 receiver.receive(from, opened);
@@ -102,9 +104,10 @@ public final class GuardedTransport implements Transport {
     }
 
     /** From now on only the messages of this cluster pass. */
-    public void belongTo(long cluster) {
-        seal = new ClusterSeal(cluster);
-    }
+    public void belongTo(Directory directory) {
+seal = new ClusterSeal(directory.getCluster());
+mayHaveOutdatedNodes = directory.getVersion() > 0 && !Release.worksBeside(directory.getClusterVersion());
+}
 
     /** A node that stands apart says nothing but its heartbeats, to coordinators or to gateways. */
     void setApart(boolean standsApart) {
@@ -117,7 +120,7 @@ public final class GuardedTransport implements Transport {
 
     private boolean isOutdated(String node) {
         Integer version = newestVersions.get(node);
-        return version != null && !Release.worksBeside(version);
+        return version == null ? mayHaveOutdatedNodes : !Release.worksBeside(version);
     }
 
     void welcome(Predicate<String> strangers) {
@@ -133,7 +136,7 @@ public final class GuardedTransport implements Transport {
     }
 
     private boolean affords(String gateway, int bytes, long nowUs) {
-        return batteryAdmission
+        return rationByGateway
                 .computeIfAbsent(
                         gateway, first -> new TokenBucket(GATEWAY_BYTES_A_SECOND, GATEWAY_BYTES_A_SECOND, nowUs))
                 .spend(bytes, nowUs);

@@ -56,7 +56,7 @@ final class CellSession {
     private final GatewayChooser serving;
     final CellRest rest;
     private final Intake intake;
-    private final Map<String, GatewayQuota> batteryAdmission = new HashMap<>();
+    private final Map<String, GatewayQuota> quotaByGateway = new HashMap<>();
     final CellMonitor monitor;
     final CellVersions versions = new CellVersions();
     private final Map<Integer, DeviceSpec> devices = new LinkedHashMap<>();
@@ -269,7 +269,7 @@ final class CellSession {
         if (!gateway.equals(spec.getGateway()) && !gateway.equals(spec.getBackup())) {
             return;
         }
-        GatewayQuota ration = batteryAdmission.computeIfAbsent(gateway, any -> new GatewayQuota(context.steadyUs()));
+        GatewayQuota ration = quotaByGateway.computeIfAbsent(gateway, any -> new GatewayQuota(context.steadyUs()));
         if (!ration.allowsBatch(message.getItemsCount(), context.steadyUs())
                 || !versions.admits(gateway, message, context.loop().wallUs())) {
             return;
@@ -391,7 +391,7 @@ final class CellSession {
 
     /** A paused shard logs nothing, and judges its rules by each reading that it hears. */
     static boolean takesSummaries(LeaderContext context) {
-        return context.clusterVersion() >= 4 && !context.isPaused();
+        return !context.isPaused();
     }
 
     private void sendNews(Link link) {
@@ -450,7 +450,7 @@ final class CellSession {
 
     /** By how much the batch's samples may be dated too late. One of an earlier session was sent to this node too, and echoes its clock. */
     private int unsureMs(@Nullable Session of, FromGateway message, long cameUs, TransitTime transitTime) {
-        if (!message.hasLeaderUs() || context.clusterVersion() < 4) {
+        if (!message.hasLeaderUs()) {
             return 0;
         }
         return TransitTime.bounded(

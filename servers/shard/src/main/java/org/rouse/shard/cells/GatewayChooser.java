@@ -124,7 +124,7 @@ final class GatewayChooser {
         int above = Epoch.aboveIncarnation(message.getHighWater().getIncarnation());
         int least =
                 Math.max(everGiven + 1, Epoch.isCredible(above, context.loop().wallUs()) ? above : 0);
-        return everGiven > 0 && context.clusterVersion() >= 5 ? Math.max(least, firstEpoch()) : 0;
+        return everGiven > 0 ? Math.max(least, firstEpoch()) : 0;
     }
 
     /** A cluster that was lost may have used the cell's secret, with epochs that grew more slowly than the clock. */

@@ -125,12 +125,12 @@ final class AlarmTimers {
         if (sensor == null || excursion.getOver()) {
             return null;
         }
-        boolean followsReadings = !context.isPaused() || context.clusterVersion() >= AlarmKey.DETAILS_VERSION;
+
         long sampledUs = context.state().device(name).sampledUs();
         // The date of a reading that was made before it does not show that the rest of its backlog has come.
         long neededUs = excursion.getMadeEarlierUs() > 0 ? sampledUs + 1 : dueUs;
         boolean isHeard = sampledUs - excursion.getMadeEarlierUs() >= excursion.getDueSteadyUs()
-                || (followsReadings && watermarks.of(name) >= neededUs);
+                || watermarks.of(name) >= neededUs;
         return isHeard ? null : sensor;
     }
 

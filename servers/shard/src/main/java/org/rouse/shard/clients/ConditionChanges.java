@@ -17,13 +17,13 @@ import org.rouse.shard.state.AlarmKey;
  * and its acknowledgement when its text changes.
  */
 final class ConditionChanges {
-    private final boolean logsDetails;
+
     private final Map<AlarmKey, Alarm> fresh = new LinkedHashMap<>();
     private final List<Alarm> news = new ArrayList<>();
     private final List<Alarm> unseen;
 
-    ConditionChanges(Collection<Alarm> logged, List<Alarm> seen, int clusterVersion, long wallUs) {
-        logsDetails = clusterVersion >= AlarmKey.DETAILS_VERSION;
+    ConditionChanges(Collection<Alarm> logged, List<Alarm> seen, long wallUs) {
+
         seen.forEach(alarm -> fresh.putIfAbsent(AlarmKey.ofCondition(alarm), alarm));
         unseen = new ArrayList<>(logged);
         unseen.removeIf(known -> known.hasDetail() && pair(known, AlarmKey.ofCondition(known)));
@@ -59,14 +59,13 @@ final class ConditionChanges {
 
     private boolean pair(Alarm known, AlarmKey key) {
         Alarm now = fresh.remove(key);
-        if (now != null && (!now.getText().equals(known.getText()) || known.hasDetail() != logsDetails)) {
+        if (now != null && (!now.getText().equals(known.getText()) || !known.hasDetail())) {
             news.add(forTheLog(now, known.getConditionId()).build());
         }
         return now != null;
     }
 
     private Alarm.Builder forTheLog(Alarm seen, long id) {
-        Alarm.Builder alarm = seen.toBuilder().setConditionId(id);
-        return logsDetails ? alarm.setDetail(seen.getDetail()) : alarm.clearDetail();
+        return seen.toBuilder().setConditionId(id).setDetail(seen.getDetail());
     }
 }

@@ -83,9 +83,7 @@ final class KeyRoom {
     }
 
     private long mostBytes() {
-        return context.clusterVersion() >= KeyBook.ON_DISK_SINCE_VERSION && hasDiskRoom.test(context.building())
-                ? MOST_BYTES
-                : MOST_CRAMPED_BYTES;
+        return hasDiskRoom.test(context.building()) ? MOST_BYTES : MOST_CRAMPED_BYTES;
     }
 
     private void forgetOld() {

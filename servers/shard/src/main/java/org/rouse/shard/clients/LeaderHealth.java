@@ -42,7 +42,7 @@ public final class LeaderHealth {
     private final Supplier<List<Blockage>> dueLoops;
     private final BlockedRules blockedRules;
     private final Home home;
-    private final BranchExpiry sweeps;
+    private final BranchExpiry expiry;
     private final RewriteOrder rewrites;
     private final LoggedAlarms logged;
     private final Function<BuildingPlan, List<Alarm>> ofMachines;
@@ -53,7 +53,7 @@ public final class LeaderHealth {
             Firings firings,
             Supplier<List<Blockage>> dueLoops,
             Home home,
-            BranchExpiry sweeps,
+            BranchExpiry expiry,
             WideRounds wideRounds,
             RewriteOrder rewrites,
             Function<BuildingPlan, List<Alarm>> ofMachines) {
@@ -67,7 +67,7 @@ public final class LeaderHealth {
         this.dueLoops = dueLoops;
         blockedRules = new BlockedRules(context);
         this.home = home;
-        this.sweeps = sweeps;
+        this.expiry = expiry;
         this.rewrites = rewrites;
     }
 
@@ -148,7 +148,7 @@ public final class LeaderHealth {
         firings.throttled()
                 .forEach((rule, sinceUs) -> status.addAlarms(
                         deviceAlarms.alarm("throttled", rule, "the rule keeps setting itself off", sinceUs)));
-        sweeps.inDoubt()
+        expiry.inDoubt()
                 .forEach((bag, held) -> status.addAlarms(deviceAlarms.alarm(
                         "in-doubt",
                         bag,
@@ -199,7 +199,7 @@ public final class LeaderHealth {
         return status.addAllAlarms(blockedRules.alarms(due))
                 .addAllAlarms(deviceAlarms.list())
                 .addAllAlarms(SiteAlarms.list(context, deviceAlarms))
-                .addAllAlarms(LockedReadings.list(context, sweeps.inDoubtFor(LockedReadings.QUIET_US)))
+                .addAllAlarms(LockedReadings.list(context, expiry.inDoubtFor(LockedReadings.QUIET_US)))
                 .addAllAlarms(radioAlarms.list())
                 .addAllAlarms(ofMachines.apply(context.plan().source()))
                 .getAlarmsList();

@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.AlarmIds;
 import org.rouse.messages.proto.Acknowledge;
@@ -25,7 +24,6 @@ import org.rouse.shard.inspect.Stamps;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.AlarmsChanged;
 import org.rouse.shard.proto.Fact;
-import org.rouse.shard.state.AlarmKey;
 import org.rouse.shard.state.AlarmPolicies;
 import org.rouse.shard.state.Excursions;
 import org.rouse.shard.state.RaisedAlarms;
@@ -139,21 +137,11 @@ final class LoggedAlarms {
         context.agenda().after(COMMIT_PATIENCE_US, answer);
     }
 
-    /** Until every coordinator can read them in the log, conditions are shown from memory, and have no ids. */
     List<Alarm> shown() {
-        if (isLogged()) {
-            return committed.alarms.stream()
-                    .map(alarm -> isUnconfirmed(alarm.getConditionId())
-                            ? alarm.toBuilder().setUnconfirmed(true).build()
-                            : alarm)
-                    .toList();
-        }
-        Set<Long> ended = Set.copyOf(endedCauses());
-        Stream<Alarm> raised = committed.alarms.stream()
-                .map(alarm -> ended.contains(alarm.getId())
-                        ? alarm.toBuilder().setCauseEnded(true).build()
-                        : alarm);
-        return Stream.concat(conditions.get().stream().map(this::described), raised)
+        return committed.alarms.stream()
+                .map(alarm -> isUnconfirmed(alarm.getConditionId())
+                        ? alarm.toBuilder().setUnconfirmed(true).build()
+                        : alarm)
                 .toList();
     }
 
@@ -172,12 +160,7 @@ final class LoggedAlarms {
                             + "; it may have cleared, or somebody may have acknowledged it already")
                     .build();
         }
-        if (!isLogged() && RaisedAlarms.lasts(alarm) && !endedCauses().contains(alarm.getId())) {
-            return refusal.setMistake(
-                            "the cause of this alarm lasts, so it stays open. It cannot be marked as acknowledged"
-                                    + " until every coordinator is upgraded; finish the upgrade, or acknowledge it when its cause has ended")
-                    .build();
-        }
+
         if (!alarm.hasAcknowledged()) {
             if (request.hasShown() && !request.getShown().equals(AlarmIds.stamp(alarm))) {
                 return refusal.setMistake(
@@ -187,8 +170,7 @@ final class LoggedAlarms {
             Acknowledge.Builder order = request.toBuilder().clearWhy().clearShown();
             context.log()
                     .record(Fact.newBuilder()
-                            .setAcknowledged(
-                                    isLogged() ? order.setAtUs(context.loop().wallUs()) : order));
+                            .setAcknowledged(order.setAtUs(context.loop().wallUs())));
             context.recordAction(
                     request.getBy(),
                     request.getWhy(),
@@ -213,32 +195,24 @@ final class LoggedAlarms {
         showOnceCommitted();
     }
 
-    private boolean isLogged() {
-        return context.clusterVersion() >= RaisedAlarms.LIVES_VERSION;
-    }
-
     private void look() {
         lookedUs = context.steadyUs();
-        if (context.log().latestVersion() >= RaisedAlarms.LIVES_VERSION) {
-            ConditionChanges changes = new ConditionChanges(
-                    context.state().conditions().all(),
-                    conditions.get(),
-                    context.clusterVersion(),
-                    context.loop().wallUs());
-            unnoticed.retainAll(idsOf(changes.unseen(), this::mayYetBeNoticed));
-            hidden = idsOf(changes.unseen(), new HiddenConditions(context)::mayLast);
-            List<Long> cleared = changes.unseen().stream()
-                    .map(Alarm::getConditionId)
-                    .filter(id -> !isUnconfirmed(id))
-                    .toList();
-            record(changes.news(), cleared, endedCauses());
-        }
-        if (context.clusterVersion() >= AlarmKey.DETAILS_VERSION) {
-            context.state().shelvedAlarms().all().stream()
-                    .filter(shelving -> !shelving.hasDetail())
-                    .toList()
-                    .forEach(wide -> ShelveOrders.narrow(context, wide));
-        }
+        context.log().latestVersion();
+        ConditionChanges changes = new ConditionChanges(
+                context.state().conditions().all(),
+                conditions.get(),
+                context.loop().wallUs());
+        unnoticed.retainAll(idsOf(changes.unseen(), this::mayYetBeNoticed));
+        hidden = idsOf(changes.unseen(), new HiddenConditions(context)::mayLast);
+        List<Long> cleared = changes.unseen().stream()
+                .map(Alarm::getConditionId)
+                .filter(id -> !isUnconfirmed(id))
+                .toList();
+        record(changes.news(), cleared, endedCauses());
+        context.state().shelvedAlarms().all().stream()
+                .filter(shelving -> !shelving.hasDetail())
+                .toList()
+                .forEach(wide -> ShelveOrders.narrow(context, wide));
         keepTime();
     }
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -21,8 +20,6 @@ import org.rouse.shard.cells.Cells;
 import org.rouse.shard.home.ChannelTurns;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.WideRounds;
-import org.rouse.shard.proto.Fact;
-import org.rouse.shard.state.RaisedAlarms;
 
 /** The alarms that say beforehand what the radio will not manage: a {@code safety} rule's deadline, or a cell's work. And that it is dead. */
 final class RadioAlarms {
@@ -68,9 +65,6 @@ final class RadioAlarms {
             }
             alarms = standing;
             hasLooked = true;
-            if (context.clusterVersion() < RaisedAlarms.LIVES_VERSION) {
-                logForTheNextLeader();
-            }
         }
     }
 
@@ -86,17 +80,6 @@ final class RadioAlarms {
                 hasLooked && (cells.isServed(cell) || context.state().notes().outage(cell) != null);
         Alarm before = alarms.get(key(RADIO, cell));
         return isKnown || before == null ? null : before.getText();
-    }
-
-    private void logForTheNextLeader() {
-        List<Alarm> logged = context.state().notes().radioAlarms();
-        Stream<Alarm> cleared = logged.stream()
-                .filter(alarm -> !alarms.containsKey(key(RADIO, alarm.getSubject())))
-                .map(alarm -> alarm.toBuilder().clearText().build());
-        Stream<Alarm> raised =
-                alarms.values().stream().filter(alarm -> alarm.getKind().equals(RADIO) && !logged.contains(alarm));
-        Stream.concat(cleared, raised)
-                .forEach(alarm -> context.log().recordLazily(Fact.newBuilder().setRadioAlarm(alarm)));
     }
 
     private static String key(String kind, String subject) {

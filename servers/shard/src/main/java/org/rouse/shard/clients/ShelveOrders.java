@@ -17,7 +17,6 @@ import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.AlarmsChanged;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.state.AlarmKey;
-import org.rouse.shard.state.RaisedAlarms;
 import org.rouse.shard.state.ShelvedAlarms;
 
 /** Shelves alarms, and takes them off the shelf. Each goes into the audit. */
@@ -38,10 +37,7 @@ final class ShelveOrders {
                         .filter(one -> one.getId().equals(id))
                         .findFirst()
                         .orElse(null);
-        if (context.clusterVersion() < RaisedAlarms.LIVES_VERSION) {
-            return refusal.setMistake("no alarm can be shelved until every coordinator is upgraded")
-                    .build();
-        }
+
         if (alarm == null && known == null) {
             return refusal.setNotFound(
                             "no alarm " + id + " is open or shelved in " + context.building() + "; it may have cleared")
@@ -73,7 +69,7 @@ final class ShelveOrders {
                         .setKind(alarm.getKind())
                         .setSubject(alarm.getSubject())
                         .setId(id);
-        if (alarm != null && context.clusterVersion() >= AlarmKey.DETAILS_VERSION) {
+        if (alarm != null) {
             shelving.setDetail(AlarmKey.of(alarm).detail());
         }
         record(

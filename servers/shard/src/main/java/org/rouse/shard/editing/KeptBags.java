@@ -43,10 +43,6 @@ public final class KeptBags {
         discards = DiscardedData.allOf(old, next, deviceSuccessors, renamed);
     }
 
-    boolean mayKeepAny() {
-        return discards.stream().anyMatch(discard -> !droppable.test(discard.bag()));
-    }
-
     /** Gives the plan to log, and raises an alarm for what it keeps and one for what it loses. Nothing may be under way on the bags. */
     BuildingPlan settle(LeaderContext context) {
         if (discards.isEmpty()) {

@@ -82,7 +82,7 @@ public final class PlanSwitch implements ParcelReceiver.RemovedBags {
                         .toList(),
                 deviceSuccessors.renames(),
                 new KeptBags(old.source(), plan, deviceSuccessors, droppable));
-        participant.sweeps().reopen();
+        participant.expiry().reopen();
         closedSinceUs = OPEN;
         patienceUs = FIRST_PATIENCE_US;
         tick();
@@ -108,13 +108,13 @@ public final class PlanSwitch implements ParcelReceiver.RemovedBags {
         Wanted next = wanted;
         if (next == null
                 || !canLog(next)
-                || !Collections.disjoint(inDoubt, participant.sweeps().holders(next.bags))) {
+                || !Collections.disjoint(inDoubt, participant.expiry().holders(next.bags))) {
             return;
         }
         closedSinceUs = Math.min(closedSinceUs, context.steadyUs());
         long closedForUs = context.steadyUs() - closedSinceUs;
-        participant.sweeps().vacate(next.bags);
-        Set<TxnId> prepared = participant.sweeps().holders(next.bags);
+        participant.expiry().vacate(next.bags);
+        Set<TxnId> prepared = participant.expiry().holders(next.bags);
         inDoubt = Set.of();
         if (prepared.isEmpty()
                 && (closedForUs >= LAST_PARTS_US || next.leaving.stream().noneMatch(this::isAboutToApply))) {
@@ -124,14 +124,14 @@ public final class PlanSwitch implements ParcelReceiver.RemovedBags {
             inDoubt = prepared;
             patienceUs *= 2;
             closedSinceUs = OPEN;
-            participant.sweeps().reopen();
+            participant.expiry().reopen();
         }
     }
 
     /** The catalog may have heard of a new cluster version before this leader. */
     private boolean canLog(Wanted next) {
         int version = context.log().latestVersion();
-        return release.isReadableAt(version, next.plan) && (version >= KeptBags.VERSION || !next.kept.mayKeepAny());
+        return release.isReadableAt(version, next.plan);
     }
 
     private void log(Wanted next) {
@@ -158,7 +158,7 @@ public final class PlanSwitch implements ParcelReceiver.RemovedBags {
                         .record(Fact.newBuilder().setFenced(Fenced.newBuilder().setDevice(device)));
             }
         }
-        participant.sweeps().reopen();
+        participant.expiry().reopen();
         onInstalled.run();
     }
 

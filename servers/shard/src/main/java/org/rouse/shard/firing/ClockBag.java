@@ -138,7 +138,7 @@ public final class ClockBag {
     private void tellFollowers(List<String> skipping) {
         List<String> followed =
                 skipping.stream().filter(context.plan().exported()::contains).toList();
-        if (!followed.isEmpty() && context.clusterVersion() >= 5) {
+        if (!followed.isEmpty()) {
             context.log().record(Fact.newBuilder().setTicked(Ticked.newBuilder().addAllSkippedSpans(followed)));
         }
     }
@@ -157,7 +157,7 @@ public final class ClockBag {
         Ticked.Builder ticked = Ticked.newBuilder();
         for (Tuple tuple : ClockFace.at(time)) {
             if (!shown.contains(tuple)) {
-                participant.sweeps().builtInShows(Names.CLOCK, tuple);
+                participant.expiry().builtInShows(Names.CLOCK, tuple);
                 ticked.addTuples(Protos.data(new Entry(context.uniqueId(), tuple)));
             }
         }

@@ -64,8 +64,7 @@ final class EventOrder {
     private boolean mayBeADevice(String bag) {
         return context.plan().owns(bag)
                 ? context.plan().devices().containsKey(bag)
-                : !Names.isBuiltIn(bag)
-                        && !trigger.firings.home.meanings().sites().isStoreBag(bag);
+                : !Names.isBuiltIn(bag) && !trigger.firings.home.names().sites().isStoreBag(bag);
     }
 
     /** Whether a firing with these effects must not begin yet. The rule is then reviewed again. */

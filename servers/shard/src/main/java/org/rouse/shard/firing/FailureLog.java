@@ -70,11 +70,7 @@ public final class FailureLog {
                             .orElse("")
                     : unheard.get(0);
             Decision.Builder decision = aborted(rule, Reason.MISSED, bag, "it may have missed a match: " + why);
-            record(
-                    rule,
-                    context.clusterVersion() >= 4
-                            ? decision.setMayHaveMissed(true).addAllUnheard(unheard)
-                            : decision);
+            record(rule, decision.setMayHaveMissed(true).addAllUnheard(unheard));
         }
         if (callsAPerson(rule)) {
             alarm("missed", rule, subject(rule) + " may have missed a match: " + why);

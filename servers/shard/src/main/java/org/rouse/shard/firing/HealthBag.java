@@ -171,7 +171,7 @@ public final class HealthBag implements Cells.Listener {
 
             wiredContacts.losing(device);
             Tuple tuple = fitness.tuple(device.getName());
-            participant.sweeps().builtInShows(context.plan().health(), tuple);
+            participant.expiry().builtInShows(context.plan().health(), tuple);
             context.log()
                     .record(Fact.newBuilder()
                             .setDiagnosed(Diagnosed.newBuilder()

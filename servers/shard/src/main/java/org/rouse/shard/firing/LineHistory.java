@@ -135,9 +135,7 @@ final class LineHistory {
         takenFromBag =
                 (int) ofItsBag.stream().filter(other -> other.is(Line.Verb.GET)).count();
         mayComeLate = watermarks.mayComeLate(line);
-        mostTuples = meetsLateChanges && hasVariables && context.clusterVersion() >= 5
-                ? MOST_COMPARED
-                : LoggedSteps.MOST_TUPLES;
+        mostTuples = meetsLateChanges && hasVariables ? MOST_COMPARED : LoggedSteps.MOST_TUPLES;
         gaps = countGaps(true);
         blindGaps = countGaps(false);
         lastSkipped = skippedByDevice();
@@ -336,7 +334,7 @@ final class LineHistory {
         }
         int blindBefore = blindGaps;
         blindGaps = countGaps(false);
-        boolean isBlind = blindGaps != blindBefore && mayComeLate && context.clusterVersion() >= 4;
+        boolean isBlind = blindGaps != blindBefore && mayComeLate;
         long fromUs = Math.max(last().atUs, Math.min(watermarks.beforeGap(bag()), untilUs - 2)) + 1;
         Watch watch = isBlind ? Watch.BLIND : hasNeverBeenRead() ? Watch.UNREAD : Watch.UNFOLLOWED;
         add(new Step(fromUs, last().tuples, last().isCrowded, false, watch));
@@ -471,10 +469,10 @@ final class LineHistory {
         for (int index = kept; index < steps.size(); index++) {
             Step step = steps.get(index);
             Step before = index == 0 ? null : steps.get(index - 1);
-            news.addSteps(LoggedSteps.write(before, step, matchedAt.test(step.atUs), context.clusterVersion()));
+            news.addSteps(LoggedSteps.write(before, step, matchedAt.test(step.atUs)));
         }
         unlogged = 0;
-        if (lastChangedUs > steps.get(0).atUs && context.clusterVersion() >= 4) {
+        if (lastChangedUs > steps.get(0).atUs) {
             news.setKnownFromSteadyUs(lastChangedUs);
         }
         if (withWatermark && mayComeLate) {

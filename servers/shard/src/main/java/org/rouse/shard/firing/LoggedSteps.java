@@ -20,16 +20,16 @@ final class LoggedSteps {
     private LoggedSteps() {}
 
     /** @param matched whether the whole rule matched at the step's time */
-    static RulePast.Step.Builder write(@Nullable Step before, Step step, boolean matched, int clusterVersion) {
+    static RulePast.Step.Builder write(@Nullable Step before, Step step, boolean matched) {
         RulePast.Step.Builder logged = RulePast.Step.newBuilder()
                 .setAtSteadyUs(step.atUs())
                 .setTooManyTuples(step.isCrowded() || isLong(step))
                 .setTimeIsAGuess(step.isGuess())
                 .setLateByUs(step.lateByUs())
                 .setSkipped(step.isSkipped())
-                .setUnobserved(step.isUnobserved() && clusterVersion >= 4)
-                .setBlind(step.watch() == Watch.BLIND && clusterVersion >= 4)
-                .setUnread(step.watch() == Watch.UNREAD && clusterVersion >= 5);
+                .setUnobserved(step.isUnobserved())
+                .setBlind(step.watch() == Watch.BLIND)
+                .setUnread(step.watch() == Watch.UNREAD);
         for (Entry entry : isLong(step) ? step.tuples().subList(0, matched ? 1 : 0) : step.tuples()) {
             logged.addTuples(Protos.data(entry));
         }

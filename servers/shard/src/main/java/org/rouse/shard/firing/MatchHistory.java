@@ -128,10 +128,7 @@ final class MatchHistory {
         Long fromUs = timeline.observe(sight, isSpent);
         isSpent = false;
         Long changedUs = sight.changedUs();
-        if (fromUs != null
-                && changedUs != null
-                && fromUs - changedUs > MatchTimeline.BLUR_US
-                && context.clusterVersion() >= 4) {
+        if (fromUs != null && changedUs != null && fromUs - changedUs > MatchTimeline.BLUR_US) {
             for (LineHistory track : timeline.tracks) {
                 if (track.bag().equals(sight.changed())
                         && track.last().atUs() == fromUs
@@ -322,10 +319,10 @@ final class MatchHistory {
     }
 
     private void log() {
-        boolean isVersion4 = context.clusterVersion() >= 4;
+
         RulePast.Builder news = RulePast.newBuilder().setRule(id).addAllRecordedSteadyUs(settled);
-        timeline.tracks.forEach(track -> news.addLines(track.takeNews(
-                logsWhole || !isInTheLog, isVersion4 && hasAlternatives, atUs -> timeline.matchAt(atUs) != null)));
+        timeline.tracks.forEach(track -> news.addLines(
+                track.takeNews(logsWhole || !isInTheLog, hasAlternatives, atUs -> timeline.matchAt(atUs) != null)));
         logsWhole = false;
         isInTheLog = true;
         if (lastCommit != null) {
@@ -333,22 +330,18 @@ final class MatchHistory {
             news.setEnded(lastCommit).setEndedSteadyUs(match == null || match.isOpen() ? 0 : match.endUs());
         }
         Match head = timeline.matchAt(timeline.horizonUs());
-        if (isVersion4) {
-            timeline.cuts().forEach(news::addCutsSteadyUs);
-            firsts.forEach(news::addFirstsSteadyUs);
-            if (head != null) {
-                news.setHeadBeganSteadyUs(timeline.beganUs(head));
-            }
-            if (crossedWallUs != null) {
-                news.setHeadBeganWallUs(crossedWallUs);
-            }
+        timeline.cuts().forEach(news::addCutsSteadyUs);
+        firsts.forEach(news::addFirstsSteadyUs);
+        if (head != null) {
+            news.setHeadBeganSteadyUs(timeline.beganUs(head));
         }
-        if (head != null && isInheritedDebt(head) && context.clusterVersion() >= 5) {
+        if (crossedWallUs != null) {
+            news.setHeadBeganWallUs(crossedWallUs);
+        }
+        if (head != null && isInheritedDebt(head)) {
             news.setDebtBeganSteadyUs(timeline.beganUs(head));
         }
-        if (context.clusterVersion() >= 5) {
-            timeline.awaitedStartUs().ifPresent(news::setStartedSteadyUs);
-        }
+        timeline.awaitedStartUs().ifPresent(news::setStartedSteadyUs);
         context.log().recordLazily(Fact.newBuilder().setLookedBack(news));
     }
 

@@ -73,8 +73,7 @@ final class MatchTimer {
         long beganUs = derived.timeline.beganUs(match);
         LeaderContext context = trigger.context;
         Mark mark = context.state().mark(trigger.id);
-        boolean isInDoubt = context.clusterVersion() >= 5
-                && !trigger.unknownAggregates.inDoubt().isEmpty();
+        boolean isInDoubt = !trigger.unknownAggregates.inDoubt().isEmpty();
         if (trigger.dwellUs() == 0) {
             if (!isInDoubt && (mark == null || !trigger.alarmCauses.areAny())) {
                 clear();
@@ -98,7 +97,7 @@ final class MatchTimer {
                 : Mark.newBuilder()
                         .setRule(trigger.id)
                         .setMatching(true)
-                        .setWasDue(context.clusterVersion() >= 5 && derived.history.isInheritedDebt(match))
+                        .setWasDue(derived.history.isInheritedDebt(match))
                         .setMayPredateRestore(isInDoubt)
                         .setBeganSteadyUs(beganUs)
                         .setBeganWallUs(context.wallUs(beganUs));

@@ -21,7 +21,6 @@ import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.HeardInPause;
 import org.rouse.shard.proto.Sampled;
-import org.rouse.shard.state.AlarmKey;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
@@ -184,7 +183,7 @@ final class UnloggedBags implements Bags {
                 .setIncarnation(said.incarnation)
                 .setUpTo(said.heardUpTo)
                 .setIsFed(true);
-        if (takenUs != null && context.clusterVersion() >= 5) {
+        if (takenUs != null) {
             noted.setTakenSteadyUs(takenUs);
         }
         Map<Long, Sampled> inOrder = said.forLimits.headMap(said.heardUpTo, true);
@@ -237,8 +236,7 @@ final class UnloggedBags implements Bags {
 
     /** A reading whose age a power cut has lost counts from now. */
     private void keepForLimits(String device, Said said, Sample sample) {
-        if (context.clusterVersion() >= AlarmKey.DETAILS_VERSION
-                && !context.plan().limitsOn(device).isEmpty()) {
+        if (!context.plan().limitsOn(device).isEmpty()) {
             said.forLimits.put(
                     sample.getNumber(),
                     Sampled.newBuilder()

@@ -14,7 +14,6 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Line;
 import org.rouse.rules.Resets;
 import org.rouse.shard.leading.LeaderContext;
-import org.rouse.shard.leading.StaleVotes;
 import org.rouse.shard.proto.Begun;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
@@ -47,10 +46,8 @@ final class AttemptFacts {
             announced = true;
             Begun.Builder begun = Begun.newBuilder()
                     .setAttempt(attempt())
-                    .setLinesHash(work.cause().getLinesHash());
-            if (context.clusterVersion() >= 4) {
-                begun.setUrgency(work.urgency());
-            }
+                    .setLinesHash(work.cause().getLinesHash())
+                    .setUrgency(work.urgency());
             context.log().record(Fact.newBuilder().setBegun(begun));
             context.log().afterCommit(() -> {
                 inTheLog = true;
@@ -80,7 +77,7 @@ final class AttemptFacts {
                         .withDoubt(attempt())
                         .setOutcome(Outcome.COMMITTED)
                         .addAllOps(ops)
-                        .setVoteAgeMs(context.clusterVersion() >= StaleVotes.VERSION ? voteAgeMs : 0));
+                        .setVoteAgeMs(voteAgeMs));
         if (context.state().committed() == commits) {
             throw new IllegalStateException(
                     "the log turned down " + Protos.text(id) + ", which held all that it needed");

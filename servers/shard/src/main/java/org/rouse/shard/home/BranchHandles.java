@@ -41,8 +41,8 @@ final class BranchHandles {
     }
 
     boolean isAnyAwaited() {
-        for (BranchHandle share : all()) {
-            if (share.awaited) {
+        for (BranchHandle branch : all()) {
+            if (branch.awaited) {
                 return true;
             }
         }
@@ -51,12 +51,12 @@ final class BranchHandles {
 
     /** Whether any branch reads a sensor, whose vote vouches for the room. */
     boolean anySenses() {
-        return all().stream().anyMatch(share -> share.progress.getSenses());
+        return all().stream().anyMatch(branch -> branch.progress.getSenses());
     }
 
     /** Whether any branch has sensors whose values go to actuators. */
     boolean anyPins() {
-        return all().stream().anyMatch(share -> share.pins);
+        return all().stream().anyMatch(branch -> branch.pins);
     }
 
     /** The first other building of {@code when} whose branch has seen changes that its feed has yet to bring here. */
@@ -76,15 +76,15 @@ final class BranchHandles {
 
     OptionalLong eventsLastUntilUs() {
         return all().stream()
-                .flatMapToLong(share -> share.eventsLastUntilUs().stream())
+                .flatMapToLong(branch -> branch.eventsLastUntilUs().stream())
                 .min();
     }
 
     /** The age of the oldest vote of a sensor, rounded up. Zero if none has voted. */
     int voteAgeMs() {
         long ageMs = 0;
-        for (BranchHandle share : all()) {
-            ageMs = share.progress.getSenses() ? Math.max(ageMs, share.voteAgeUs() / 1000 + 1) : ageMs;
+        for (BranchHandle branch : all()) {
+            ageMs = branch.progress.getSenses() ? Math.max(ageMs, branch.voteAgeUs() / 1000 + 1) : ageMs;
         }
         return (int) ageMs;
     }
@@ -99,11 +99,11 @@ final class BranchHandles {
         if (round > 1 && own != null && own.hasJustAskedToBind()) {
             blamed = lastObstacle;
         }
-        for (BranchHandle share : all()) {
-            if (share.awaited && !share.isHome() && (blamed == null || blamed.getReason() != Reason.UNREACHABLE)) {
-                blamed = share.progress.getReason() != Reason.NO_REASON
-                        ? share.progress
-                        : round > 1 && !share.isOverdue() ? lastObstacle : RoundStops.silence(share.building);
+        for (BranchHandle branch : all()) {
+            if (branch.awaited && !branch.isHome() && (blamed == null || blamed.getReason() != Reason.UNREACHABLE)) {
+                blamed = branch.progress.getReason() != Reason.NO_REASON
+                        ? branch.progress
+                        : round > 1 && !branch.isOverdue() ? lastObstacle : RoundStops.silence(branch.building);
             }
         }
         return blamed != null
@@ -119,12 +119,12 @@ final class BranchHandles {
         if (get(home.context.building()) != null) {
             home.participant.conclude(abort);
         }
-        for (BranchHandle share : all()) {
-            if (!share.isHome()) {
+        for (BranchHandle branch : all()) {
+            if (!branch.isHome()) {
                 home.context
                         .log()
                         .afterCommit(() -> home.peers.send(
-                                share.building, PeerMessage.newBuilder().setConclusion(abort)));
+                                branch.building, PeerMessage.newBuilder().setConclusion(abort)));
             }
         }
     }

@@ -180,8 +180,8 @@ public final class ChannelTurns {
     }
 
     void tick() {
-        boolean sweeps = !turns.isEmpty() && (!cells.intake().isLimited() || ++ticks % TICKS_A_SWEEP_IF_SHORT == 0);
-        for (Turn turn : sweeps ? inOrder() : List.<Turn>of()) {
+        boolean expiry = !turns.isEmpty() && (!cells.intake().isLimited() || ++ticks % TICKS_A_SWEEP_IF_SHORT == 0);
+        for (Turn turn : expiry ? inOrder() : List.<Turn>of()) {
             if (turn.channel.underWay.contains(turn)) {
                 if (context.steadyUs() - turn.sinceUs > LONGEST_TURN_US) {
                     leave(turn.transaction);

@@ -11,7 +11,6 @@ import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.ShardSender;
-import org.rouse.shard.participant.OwedParts;
 import org.rouse.shard.participant.TimedParts;
 import org.rouse.shard.proto.CommitOrigin;
 import org.rouse.shard.proto.Conclusion;
@@ -47,7 +46,10 @@ public final class CommitNotifier {
 
     /** What a commit's fact must hold for other shards. {@code watched} has a list for each share. */
     Decided owedBy(
-            TxnId txn, TransactionSpec.Owner owner, Collection<BranchHandle> shares, List<List<WatchedWrite>> watched) {
+            TxnId txn,
+            TransactionSpec.Owner owner,
+            Collection<BranchHandle> branches,
+            List<List<WatchedWrite>> watched) {
         Decided.Builder decided = Decided.newBuilder();
         boolean countsAtHome = false;
         int writers = 0;
@@ -60,25 +62,24 @@ public final class CommitNotifier {
         if (countsAtHome || writers > 1) {
             watched.forEach(decided.getSpreadBuilder().setTxn(txn).setCountsAtHome(countsAtHome)::addAllWrites);
         }
-        for (BranchHandle share : shares) {
-            if (!share.isHome()) {
+        for (BranchHandle branch : branches) {
+            if (!branch.isHome()) {
                 Delivery.Builder delivery = decided.addDeliveriesBuilder()
                         .setTxn(txn)
-                        .setBuilding(share.building)
-                        .setToken(share.token());
-                if (share.progress.getAfterCount() > 0) {
-                    delivery.addAllSpreads(unheardSpreadsBefore(share))
-                            .addAllOrigins(unheardOriginsBefore(share))
-                            .setAfterTimed(share.progress.getAfterList().stream()
-                                    .flatMap(earlier -> unheard(earlier.getTxn(), share.building))
+                        .setBuilding(branch.building)
+                        .setToken(branch.token());
+                if (branch.progress.getAfterCount() > 0) {
+                    delivery.addAllSpreads(unheardSpreadsBefore(branch))
+                            .addAllOrigins(unheardOriginsBefore(branch))
+                            .setAfterTimed(branch.progress.getAfterList().stream()
+                                    .flatMap(earlier -> unheard(earlier.getTxn(), branch.building))
                                     .anyMatch(CommitNotifier::involvesTimings));
                 }
-                if (context.clusterVersion() >= 5
-                        && (share.progress.getWatchedWritesCount() > 0
-                                || owner.cascade().orElse(0) > 0)) {
+                if (branch.progress.getWatchedWritesCount() > 0
+                        || owner.cascade().orElse(0) > 0) {
                     delivery.addOrigins(origin(txn, owner));
                 }
-                if (decided.hasSpread() && share.progress.getWatchedWritesCount() > 0) {
+                if (decided.hasSpread() && branch.progress.getWatchedWritesCount() > 0) {
                     delivery.addSpreads(decided.getSpread());
                 }
             }
@@ -87,22 +88,22 @@ public final class CommitNotifier {
     }
 
     /** A shard takes the word of a commit for that of the branches before it, if theirs is lost. */
-    private List<SpreadCommit> unheardSpreadsBefore(BranchHandle share) {
-        return share.progress.getAfterList().stream()
-                .flatMap(earlier -> unheard(earlier.getTxn(), share.building))
+    private List<SpreadCommit> unheardSpreadsBefore(BranchHandle branch) {
+        return branch.progress.getAfterList().stream()
+                .flatMap(earlier -> unheard(earlier.getTxn(), branch.building))
                 .flatMap(delivery -> delivery.getSpreadsList().stream())
                 .filter(spread ->
-                        unheard(spread.getTxn(), share.building).findAny().isPresent())
+                        unheard(spread.getTxn(), branch.building).findAny().isPresent())
                 .distinct()
                 .toList();
     }
 
-    private List<CommitOrigin> unheardOriginsBefore(BranchHandle share) {
-        List<CommitOrigin> all = share.progress.getAfterList().stream()
-                .flatMap(earlier -> unheard(earlier.getTxn(), share.building))
+    private List<CommitOrigin> unheardOriginsBefore(BranchHandle branch) {
+        List<CommitOrigin> all = branch.progress.getAfterList().stream()
+                .flatMap(earlier -> unheard(earlier.getTxn(), branch.building))
                 .flatMap(delivery -> delivery.getOriginsList().stream())
                 .filter(origin ->
-                        unheard(origin.getTxn(), share.building).findAny().isPresent())
+                        unheard(origin.getTxn(), branch.building).findAny().isPresent())
                 .distinct()
                 .toList();
         return all.subList(Math.max(0, all.size() - MOST_IMPLIED), all.size());
@@ -171,7 +172,7 @@ public final class CommitNotifier {
                                         .build())
                         ? 1
                         : 0);
-        return buildings > 1 && context.clusterVersion() >= OwedParts.SHARED_STAGES_VERSION;
+        return buildings > 1;
     }
 
     private void startIfTimed(Stage stage) {

@@ -96,7 +96,7 @@ public final class ParcelReceiver {
     /** An edit that adds the bag may be on its way too, as when a line has just come back. */
     private boolean mayYetCome(String bag, String sender) {
         long sendersVersion = requireNonNull(unpacking.get(sender)).shipment.getSiteVersion();
-        SiteMap sites = home.meanings().sites();
+        SiteMap sites = home.names().sites();
         return !context.plan().stores().contains(bag)
                 && (sites.version() < sendersVersion || sites.isStoreBag(bag) || removedBags.isWaiting());
     }

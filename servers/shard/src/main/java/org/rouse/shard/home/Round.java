@@ -33,7 +33,7 @@ final class Round {
     private final LeaderContext context;
     private final HomeTransaction transaction;
     private final Script script;
-    private final BranchHandles shares;
+    private final BranchHandles branches;
     private final RoundValues values;
     private final RoundRequests requests;
     private final List<Integer> stepsDone = new ArrayList<>();
@@ -60,7 +60,7 @@ final class Round {
         this.script = script;
         this.number = number;
         resume = () -> context.agenda().soon(transaction.own(this::proceed));
-        shares = new BranchHandles(home, transaction.id, number);
+        branches = new BranchHandles(home, transaction.id, number);
         values = new RoundValues(transaction.courses.bindingsFor(script));
         requests = new RoundRequests(transaction, script, number, values, this::asksLast, this::oldestVoteUs);
         unprobed = transaction.retryPolicy.probes()
@@ -123,10 +123,10 @@ final class Round {
 
     /** Takes the round's next step, unless it is waiting for an answer. */
     void proceed() {
-        if (state.isOver() || shares.isAnyAwaited()) {
+        if (state.isOver() || branches.isAnyAwaited()) {
             return;
         }
-        if (VoteFreshness.isTooSlow(context.log(), state) && shares.anySenses()) {
+        if (VoteFreshness.isTooSlow(context.log(), state) && branches.anySenses()) {
             // No sensor could vouch for the room at the commit, so none is woken or kept locked.
             stop(RoundStops.slowLog(context.building()), -1);
         } else if (!state.restsOnVotes() || mayGoOnFromItsVotes()) {
@@ -160,7 +160,7 @@ final class Round {
         if (behind != null) {
             stop(RoundStops.parcelsAhead(behind), -1);
         } else if (unprobed.hasNext()) {
-            requests.probe(shares.open(unprobed.next()));
+            requests.probe(branches.open(unprobed.next()));
         } else {
             enter(RoundState.SCOUTING);
         }
@@ -169,7 +169,7 @@ final class Round {
     private void scout() {
         Progress waitedFor = transaction.retryPolicy.waitedTooLongFor(script, transaction.leftUs());
         if (nextScouted < scoutedEnd) {
-            requests.scout(shares.open(buildingOf(nextScouted)), nextScouted++);
+            requests.scout(branches.open(buildingOf(nextScouted)), nextScouted++);
         } else if (waitedFor != null) {
             stop(RoundStops.tooLateAfter(waitedFor), -1);
         } else {
@@ -179,7 +179,7 @@ final class Round {
 
     private void bindDry() {
         if (nextStep < script.steps().size()) {
-            requests.bindDry(shares.open(buildingOf(nextStep)), nextStep++);
+            requests.bindDry(branches.open(buildingOf(nextStep)), nextStep++);
         } else {
             transaction.passedDryRound();
         }
@@ -202,16 +202,16 @@ final class Round {
 
     /** The actions are rehearsed first, so that no sensor is woken for a round that cannot go on. */
     private void sense() {
-        if (!shares.anyPins()) {
+        if (!branches.anyPins()) {
             enter(RoundState.BINDING_EARLY);
         } else if (nextActionRehearsed < Math.min(script.early(), script.scoutable())) {
             bind(nextActionRehearsed++, Advance.Goal.REHEARSE);
         } else {
             state = state.to(RoundState.BINDING_EARLY);
             transaction.voting(true);
-            for (BranchHandle share : shares.all()) {
-                if (share.pins) {
-                    requests.ask(share, -1, Advance.Goal.VOTE);
+            for (BranchHandle branch : branches.all()) {
+                if (branch.pins) {
+                    requests.ask(branch, -1, Advance.Goal.VOTE);
                 }
             }
         }
@@ -248,50 +248,52 @@ final class Round {
     }
 
     void hear(String building, Progress progress) {
-        BranchHandle share = shares.get(building);
-        if (state.isOver() || share == null) {
+        BranchHandle branch = branches.get(building);
+        if (state.isOver() || branch == null) {
             return;
         }
-        share.heard();
-        boolean current = share.awaited && progress.getRequest() == share.request.getRequest();
+        branch.heard();
+        boolean current = branch.awaited && progress.getRequest() == branch.request.getRequest();
         if (progress.getStatusValue() > Progress.Status.DONE_VALUE) {
-            stop(requests.explained(progress), current ? share.step : share.isOnFirst(progress) ? share.firstStep : -1);
-        } else if (share.token() != 0 && share.token() != progress.getToken()) {
+            stop(
+                    requests.explained(progress),
+                    current ? branch.step : branch.isOnFirst(progress) ? branch.firstStep : -1);
+        } else if (branch.token() != 0 && branch.token() != progress.getToken()) {
             stop(RoundStops.silence(building), -1);
-        } else if (share.isOnFirst(progress)) {
-            share.progress = progress;
+        } else if (branch.isOnFirst(progress)) {
+            branch.progress = progress;
         } else if (current) {
-            share.progress = progress;
+            branch.progress = progress;
             if (progress.getStatus() == Progress.Status.DONE) {
-                done(share, progress);
+                done(branch, progress);
             }
         }
     }
 
     void sendWhatWaitedForTheLog() {
-        shares.all().forEach(BranchHandle::send);
+        branches.all().forEach(BranchHandle::send);
     }
 
     /** Reassures a branch that has asked whether the round still runs. */
     void repeat(String building) {
-        BranchHandle share = shares.get(building);
-        if (share != null) {
-            share.repeat();
+        BranchHandle branch = branches.get(building);
+        if (branch != null) {
+            branch.repeat();
         }
     }
 
     void tick() {
-        for (BranchHandle share : shares.all()) {
-            if (!share.repeatIfUnanswered()) {
-                home.peers.suspect(share.building);
-                stop(RoundStops.silence(share.building), -1);
+        for (BranchHandle branch : branches.all()) {
+            if (!branch.repeatIfUnanswered()) {
+                home.peers.suspect(branch.building);
+                stop(RoundStops.silence(branch.building), -1);
                 return;
             }
         }
     }
 
     Progress waitingFor(Progress lastObstacle) {
-        return shares.waitingFor(lastObstacle);
+        return branches.waitingFor(lastObstacle);
     }
 
     void release() {
@@ -299,12 +301,12 @@ final class Round {
             home.lateFailures.add(transaction.work);
         }
         end(RoundState.RELEASED);
-        shares.abort();
+        branches.abort();
     }
 
     void committed() {
         end(RoundState.COMMITTED);
-        shares.commitOwn();
+        branches.commitOwn();
         home.deliveries.deliver(transaction.id, transaction.work.owner());
         if (!script.far().puts().isEmpty()) {
             home.parcels.sendWhatIsDue();
@@ -323,24 +325,24 @@ final class Round {
         }
     }
 
-    private void done(BranchHandle share, Progress progress) {
-        share.done(resume);
+    private void done(BranchHandle branch, Progress progress) {
+        branch.done(resume);
         requests.found(progress);
-        if (share.isHome() && state.restsOnVotes() && share.request.getGoal() == Advance.Goal.VOTE) {
+        if (branch.isHome() && state.restsOnVotes() && branch.request.getGoal() == Advance.Goal.VOTE) {
             home.turns.leave(transaction);
         }
 
-        if (share.step >= 0) {
-            requests.choices.done(share.step, progress);
-            values.stepDone(share.request.getGoal(), progress.getBindingsList());
-            if (share.request.getGoal() == Advance.Goal.BIND) {
-                share.takes = progress.getTakesList();
+        if (branch.step >= 0) {
+            requests.choices.done(branch.step, progress);
+            values.stepDone(branch.request.getGoal(), progress.getBindingsList());
+            if (branch.request.getGoal() == Advance.Goal.BIND) {
+                branch.takes = progress.getTakesList();
             }
-            if (!stepsDone.contains(share.step)) {
-                stepsDone.add(share.step);
+            if (!stepsDone.contains(branch.step)) {
+                stepsDone.add(branch.step);
             }
         }
-        if (share.pins && share.request.getGoalValue() >= Advance.Goal.VOTE_VALUE) {
+        if (branch.pins && branch.request.getGoalValue() >= Advance.Goal.VOTE_VALUE) {
             adopt(progress.getPinnedList());
         }
         proceed();
@@ -348,7 +350,7 @@ final class Round {
 
     private void adopt(List<Binding> pinned) {
         if (values.adopt(pinned)) {
-            shares.all().forEach(share -> share.outdated = share.holds && state.restsOnVotes());
+            branches.all().forEach(branch -> branch.outdated = branch.holds && state.restsOnVotes());
         }
     }
 
@@ -362,9 +364,9 @@ final class Round {
     private void gatherVotes() {
         List<Effect> taken = new ArrayList<>(1);
         boolean hasDevices = false;
-        for (BranchHandle share : shares.all()) {
-            share.takes.forEach(take -> taken.add(Ops.effect(take, context.plan())));
-            hasDevices |= share.holds && share.progress.getHasDevices();
+        for (BranchHandle branch : branches.all()) {
+            branch.takes.forEach(take -> taken.add(Ops.effect(take, context.plan())));
+            hasDevices |= branch.holds && branch.progress.getHasDevices();
         }
         takes = taken;
         state = state.to(RoundState.VOTING);
@@ -372,14 +374,14 @@ final class Round {
             requests.restOn(transaction.backtracking.refutations());
         }
         transaction.voting(hasDevices);
-        for (BranchHandle share : shares.all()) {
-            if (share.holds && endsWithItsVotes(share)) {
-                requests.askTwo(share, -1, Advance.Goal.VOTE, nextStep++, Advance.Goal.PREPARE);
-            } else if (share.holds) {
+        for (BranchHandle branch : branches.all()) {
+            if (branch.holds && endsWithItsVotes(branch)) {
+                requests.askTwo(branch, -1, Advance.Goal.VOTE, nextStep++, Advance.Goal.PREPARE);
+            } else if (branch.holds) {
                 requests.ask(
-                        share,
+                        branch,
                         -1,
-                        script.visits(share.building, nextStep) ? Advance.Goal.VOTE : lastGoal(share.building));
+                        script.visits(branch.building, nextStep) ? Advance.Goal.VOTE : lastGoal(branch.building));
             }
         }
         proceed();
@@ -399,12 +401,12 @@ final class Round {
                 && !awaitsFeed()
                 && !awaitsEarlierBranches()
                 && !awaitsTimingOfTheLog()
-                && !requests.renewOldVotes(shares.all());
+                && !requests.renewOldVotes(branches.all());
     }
 
     /** A match that another shard's readings feed is judged only once they have come as far as that shard's votes. */
     private boolean awaitsFeed() {
-        String building = shares.firstAheadOfItsFeed(script);
+        String building = branches.firstAheadOfItsFeed(script);
         if (building != null) {
             context.wakeups().add(building, resume);
         }
@@ -413,9 +415,9 @@ final class Round {
 
     /** Another shard may have prepared on top of other rounds of this home. This one comes after them, or not at all. */
     private boolean awaitsEarlierBranches() {
-        for (BranchHandle share : shares.all()) {
-            if (share.awaitsEarlierRounds()) {
-                if (share.restsOnARoundThatLetGo()) {
+        for (BranchHandle branch : branches.all()) {
+            if (branch.awaitsEarlierRounds()) {
+                if (branch.restsOnARoundThatLetGo()) {
                     stop(RoundStops.earlierRoundLetGo(), -1);
                 }
                 return true;
@@ -433,7 +435,7 @@ final class Round {
 
     /** The log may have become slow while the shard was at rest. */
     private boolean awaitsTimingOfTheLog() {
-        if (context.log().wasTimedLately() || !shares.anySenses()) {
+        if (context.log().wasTimedLately() || !branches.anySenses()) {
             return false;
         }
         context.log()
@@ -444,17 +446,17 @@ final class Round {
 
     private void decide() {
         Invariants.check(nextStep == script.steps().size(), "every step is bound before the decision");
-        new RoundDecision(home, transaction, script, values).take(shares, requests);
+        new RoundDecision(home, transaction, script, values).take(branches, requests);
     }
 
     /**
      * Whether the next step is that shard's last, and waits for nothing but that shard's votes. That shard then has the events too,
      * and itself keeps the rule's firings in order.
      */
-    private boolean endsWithItsVotes(BranchHandle share) {
-        return takesTwoAtOnce(share.building, nextStep)
-                && !script.visits(share.building, nextStep + 1)
-                && shares.all().stream().noneMatch(other -> other.holds && other != share);
+    private boolean endsWithItsVotes(BranchHandle branch) {
+        return takesTwoAtOnce(branch.building, nextStep)
+                && !script.visits(branch.building, nextStep + 1)
+                && branches.all().stream().noneMatch(other -> other.holds && other != branch);
     }
 
     /** Values that go to actuators have to come home between two requests. */
@@ -481,14 +483,14 @@ final class Round {
     }
 
     private BranchHandle shareFor(int step, Advance.Goal goal) {
-        BranchHandle share = shares.open(buildingOf(step));
-        share.holds |= goal != Advance.Goal.REHEARSE;
-        if (step == script.early() - 1 && !share.isHome() && script.width() > 0 && transaction.work.isRule()) {
+        BranchHandle branch = branches.open(buildingOf(step));
+        branch.holds |= goal != Advance.Goal.REHEARSE;
+        if (step == script.early() - 1 && !branch.isHome() && script.width() > 0 && transaction.work.isRule()) {
             // The log works while the request travels. A client's request stays out of it, so a new leader can start it
             // afresh.
             transaction.announce();
         }
-        return share;
+        return branch;
     }
 
     /** Whether nothing but the votes that it now asks for stands between it and its commit. */

@@ -28,42 +28,42 @@ final class RoundDecision {
     }
 
     /** Commits the transaction, stops the round, or asks the home's own branch again. */
-    void take(BranchHandles shares, RoundRequests requests) {
+    void take(BranchHandles branches, RoundRequests requests) {
         List<Op> ops = new ArrayList<>();
         List<List<WatchedWrite>> watched = new ArrayList<>();
-        for (BranchHandle share : shares.all()) {
-            if (share.mayHaveAnExpiredEvent()) {
-                fail(share.progress.getExpiringBag(), "the event expired before the decision");
+        for (BranchHandle branch : branches.all()) {
+            if (branch.mayHaveAnExpiredEvent()) {
+                fail(branch.progress.getExpiringBag(), "the event expired before the decision");
                 return;
-            } else if (share.isHome()) {
+            } else if (branch.isHome()) {
                 List<Op> own = home.participant.readyOps(transaction.id);
                 if (own == null) {
                     // The branch has just stopped, has yet to wait for those before it, or has a reader that has had to
                     // ask afresh.
-                    requests.ask(share, -1, share.request.getGoal());
+                    requests.ask(branch, -1, branch.request.getGoal());
                     return;
                 }
                 ops.addAll(own);
                 watched.add(SpreadCommits.watchedWrites(home.context.plan(), own));
             } else {
                 Invariants.check(
-                        !share.holds || share.isPrepared(),
+                        !branch.holds || branch.isPrepared(),
                         "every other shard's branch is prepared before the decision");
-                ops.addAll(share.progress.getOpsList());
-                watched.add(share.progress.getWatchedWritesList());
+                ops.addAll(branch.progress.getOpsList());
+                watched.add(branch.progress.getWatchedWritesList());
             }
         }
         if (!script.far().puts().isEmpty() && !addFarPuts(ops)) {
             return;
         }
         Decided.Builder owed =
-                home.deliveries.owedBy(transaction.id, transaction.work.owner(), shares.all(), watched).toBuilder();
+                home.deliveries.owedBy(transaction.id, transaction.work.owner(), branches.all(), watched).toBuilder();
         if (home.context.clusterVersion() >= 6) {
-            shares.eventsLastUntilUs().ifPresent(owed::setEventsLastUntilUs);
+            branches.eventsLastUntilUs().ifPresent(owed::setEventsLastUntilUs);
         }
         transaction.commit(
                 script.inLineOrder(ops),
-                shares.voteAgeMs(),
+                branches.voteAgeMs(),
                 owed.build(),
                 script.sent().isEmpty() ? Map.of() : Bindings.read(values.bound()));
     }

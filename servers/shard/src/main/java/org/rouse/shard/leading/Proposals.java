@@ -159,7 +159,7 @@ public final class Proposals {
         }
     }
 
-    /** Something is being timed that has no timer. */
+    /** Keeps logging the time until {@code steadyUs}, so that a restart loses at most a second of a hold or rest. */
     public void keepTimeUntil(long steadyUs) {
         timedUntilUs = Math.max(timedUntilUs, steadyUs);
     }
@@ -321,9 +321,7 @@ public final class Proposals {
     private void propose(Batch batch) {
         if (batch == open) {
             open = new Batch();
-            if (version >= StaleVotes.VERSION) {
-                batch.entry.setUncommitted(proposed.size());
-            }
+            batch.entry.setUncommitted(proposed.size());
             proposed.add(batch);
             proposedUs = context.steadyUs();
             batch.entry

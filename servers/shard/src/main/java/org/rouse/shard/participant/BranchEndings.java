@@ -18,7 +18,7 @@ final class BranchEndings {
     private final BagClaims claims;
     private final Admission admission;
     private final ChainLimits chains;
-    private final PointReservations promises;
+    private final PointReservations reservations;
     private final HoldGuard holdGuard;
     private final InterlockGuard interlockGuard;
     private final Searches searches;
@@ -41,7 +41,7 @@ final class BranchEndings {
             BagClaims claims,
             Admission admission,
             ChainLimits chains,
-            PointReservations promises,
+            PointReservations reservations,
             HoldGuard holdGuard,
             InterlockGuard interlockGuard,
             Searches searches,
@@ -52,7 +52,7 @@ final class BranchEndings {
         this.claims = claims;
         this.admission = admission;
         this.chains = chains;
-        this.promises = promises;
+        this.reservations = reservations;
         this.holdGuard = holdGuard;
         this.interlockGuard = interlockGuard;
         this.searches = searches;
@@ -74,8 +74,11 @@ final class BranchEndings {
             commit(earlier);
         }
         chains.committed(branch);
+
         resolve(branch, true, interlockGuard.withheld(branch));
-        promises.committed(branch);
+        
+        reservations.committed(branch);
+
         holdGuard.committed(branch);
         interlockGuard.committed(branch);
         for (Branch successor : List.copyOf(branch.successors)) {
@@ -128,9 +131,8 @@ final class BranchEndings {
             }
             // A date from before an outage comes out too early, as do those of feeds. It then only orders the steps of
             // rules.
-            if (branch.decidedUs != null
-                    && context.clusterVersion() >= 4
-                    && context.state().outages().missedSinceUs(branch.decidedUs) == 0) {
+            if (branch.decidedUs != null && context.state().outages().missedSinceUs(branch.decidedUs) == 0) {
+
                 resolved.setDecidedSteadyUs(branch.decidedUs);
             }
             context.log()

@@ -271,9 +271,7 @@ public final class Devices implements Cells.Listener {
 
     private void removeEventsThatNoSnapshotCarries(DeviceSpec device) {
         String name = device.getName();
-        List<Entry> lasting = context.clusterVersion() >= LastingEvents.FIRST_VERSION
-                ? LastingEvents.of(context.state(), device)
-                : List.of();
+        List<Entry> lasting = LastingEvents.of(context.state(), device);
         boolean resumes = context.state().device(name).beforeResume() != null;
         boolean keeps = resumes && LastingEvents.outlastAResume(context.state(), device);
         // Those whose time is up are no loss.

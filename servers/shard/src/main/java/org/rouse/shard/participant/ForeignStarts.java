@@ -54,7 +54,7 @@ public final class ForeignStarts {
     public void hear(Conclusion word) {
         if (word.getTimingsCount() == 0 && !word.getAfterTimed()) {
             conclude.accept(word);
-        } else if (context.clusterVersion() >= 4) {
+        } else {
             screen(word);
         }
         for (Waiting next : waiting.isEmpty() ? List.<Waiting>of() : List.copyOf(waiting.values())) {

@@ -27,8 +27,7 @@ final class FormerGateways {
     static void noteMove(LeaderContext context, DeviceSpec device) {
         DeviceState state = context.state().device(device.getName());
         String former = state.leased().getGateway();
-        if (context.clusterVersion() < 4
-                || former.isEmpty()
+        if (former.isEmpty()
                 || former.equals(device.getCell())
                 || state.leased().getFormersList().stream()
                         .anyMatch(known -> known.getGateway().equals(former))) {

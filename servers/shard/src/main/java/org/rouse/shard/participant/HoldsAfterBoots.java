@@ -38,7 +38,6 @@ final class HoldsAfterBoots {
                         && context.state().device(device.getName()).holds().stream()
                                 .anyMatch(ActuatorHolds::isBrief)
                         && mayHaveOneFromAfter(device, takenUs - sample.getMayBeOlderMs() * 1_000L)
-                        && context.clusterVersion() >= 5
                 ? sample.toBuilder().setHoldsGoOn(true).build()
                 : sample;
     }

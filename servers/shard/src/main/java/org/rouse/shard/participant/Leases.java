@@ -231,15 +231,13 @@ public final class Leases implements Cells.Listener {
         if (SampleFilter.fitsADevice(told.getValue())) {
             output.setValue(told.getValue());
         }
-        if (context.clusterVersion() >= 4 && SampleFilter.fitsADevice(told.getSeen())) {
+        if (SampleFilter.fitsADevice(told.getSeen())) {
             output.setSeen(told.getSeen());
         }
-        if (context.clusterVersion() >= 4) {
-            told.getCoveredList().stream()
-                    .limit(MOST_COVERED)
-                    .filter(SampleFilter::fitsADevice)
-                    .forEach(output::addCovered);
-        }
+        told.getCoveredList().stream()
+                .limit(MOST_COVERED)
+                .filter(SampleFilter::fitsADevice)
+                .forEach(output::addCovered);
         return output.build();
     }
 }

@@ -39,11 +39,6 @@ final class OutputHolds {
         return on(op).play(op);
     }
 
-    /** Whether the transaction itself holds the put's output, so that the put only says what that falls back to. */
-    boolean isUnderOwnHold(Op put) {
-        return on(put).all().stream().anyMatch(this::isOwn);
-    }
-
     /** What the transaction means the output to show: the command, or its own untimed hold over a put. */
     Op shownFor(Op command) {
         return on(command).all().stream()

@@ -20,8 +20,6 @@ import org.rouse.shard.state.Ops;
  */
 public final class OwedParts {
     /** The cluster version from which one follow-up can span buildings. */
-    public static final int SHARED_STAGES_VERSION = 5;
-
     private OwedParts() {}
 
     /** Why the branch cannot go on with these effects beside those that it has, or null. */
@@ -30,14 +28,7 @@ public final class OwedParts {
         if (stage == null) {
             return null;
         }
-        if (context.clusterVersion() < SHARED_STAGES_VERSION
-                && !branch.txn.getHome().equals(context.building())) {
-            return branch.stop(
-                    Progress.Status.UNREADY,
-                    Reason.DEADLINE,
-                    "",
-                    "the shard of " + context.building() + " has yet to hear that the upgrade is over");
-        }
+
         List<Op> ops = new ArrayList<>(branch.ops());
         step.forEach(effect -> ops.add(Ops.op(effect, 0, branch.urgency)));
         ops.removeIf(Op::getPreempts);

@@ -50,9 +50,9 @@ final class OwedRoom {
                 .forEach(part -> parts.add(part.getOpsList().stream()
                         .map(op -> Ops.effect(op, context.plan()))
                         .toList()));
-        boolean promises = own.stream().anyMatch(Effect.Later.class::isInstance);
+        boolean reservations = own.stream().anyMatch(Effect.Later.class::isInstance);
         boolean fills = !parts.isEmpty() && own.stream().anyMatch(effect -> growth(own, slot(effect)) > 0);
-        if (!promises && !fills) {
+        if (!reservations && !fills) {
             return false;
         }
         claims.on(bag).forEach(claim -> parts.add(claim.effects));

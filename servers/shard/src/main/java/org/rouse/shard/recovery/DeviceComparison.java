@@ -194,9 +194,7 @@ final class DeviceComparison {
     }
 
     private List<Entry> lastingEvents(DeviceSpec device) {
-        return context.clusterVersion() >= LastingEvents.FIRST_VERSION
-                ? LastingEvents.of(context.state(), device)
-                : List.of();
+        return LastingEvents.of(context.state(), device);
     }
 
     /** Of those that resuming would give it, and a momentary point is given none. */

@@ -88,7 +88,7 @@ public final class RecoveryHandler implements Cells.Listener {
      */
     public @Nullable RecoveryOrder orderToPass(String cell, HighWater used) {
         Epoch epoch = context.state().epoch();
-        if (epoch.number() == 0 || (pause == null && toJoin.isEmpty()) || context.clusterVersion() < 4) {
+        if (epoch.number() == 0 || (pause == null && toJoin.isEmpty())) {
             return null;
         }
         List<DeviceState> devices = context.plan().namesIn(cell).stream()

@@ -123,7 +123,7 @@ public final class StorePages {
 
     /** Gives the building's image, and keeps its store bags in place of any earlier backup's. */
     private void freeze(Taken then, Set<Long> committed, Mended.Builder answer) {
-        BuildingMoment.Saved saved = then.moment.save(committed, context::uniqueId, context.clusterVersion() >= 5);
+        BuildingMoment.Saved saved = then.moment.save(committed, context::uniqueId);
         frozen = new FrozenStores(
                 context.building(), saved, then.answers, context.state().unapplied());
         ticket = context.uniqueId();

@@ -65,9 +65,9 @@ public final class BuildingMoment {
      *
      * @param keepsStages whether the image also tells a restore how to take those stages back, and go on with them in their order
      */
-    public Saved save(Set<Long> committed, LongSupplier storeIds, boolean keepsStages) {
+    public Saved save(Set<Long> committed, LongSupplier storeIds) {
         ShardState later = stateSnapshot.revive();
-        UnfinishedParts unfinished = new UnfinishedParts(later, keepsStages);
+        UnfinishedParts unfinished = new UnfinishedParts(later);
         stores.keySet().forEach(bag -> later.shardBags.bags.put(bag, new IndexedBag()));
         for (Prepared branch : List.copyOf(later.prepared.values())) {
             if (committed.contains(branch.getToken())) {
@@ -85,9 +85,7 @@ public final class BuildingMoment {
         UnfinishedStages.Builder stages = beforeCarryingOut(later, owed);
         later.staged.forgetAll();
         owed.forEach(part -> stages.addParts(carryOut(later, part, storeIds)));
-        if (!keepsStages) {
-            later.parcels.heldStages().forEach(stage -> later.parcels.release(stage, storeIds.getAsLong()));
-        }
+
         stores.replaceAll(
                 (bag, before) -> after(before, taken.getOrDefault(bag, Set.of()), later.shardBags.entries(bag)));
         Set<String> kept = later.plan.source().getBagsList().stream()
@@ -95,7 +93,7 @@ public final class BuildingMoment {
                 .map(StoreBagSpec::getName)
                 .collect(Collectors.toSet());
         BuildingImage.Builder image = BuildingImages.of(later, steadyUs).setOversight(oversight);
-        if (keepsStages && stages.getPartsCount() + stages.getDeliveriesCount() > 0) {
+        if (stages.getPartsCount() + stages.getDeliveriesCount() > 0) {
             image.setUnfinishedStages(stages.build().toByteString());
         }
         return new Saved(image.build(), stores, kept, unfinished, later.parcels.all());

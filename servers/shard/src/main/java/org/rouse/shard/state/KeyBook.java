@@ -181,14 +181,6 @@ public final class KeyBook {
                 pages.values().stream().map(KeyPage::file).toList());
     }
 
-    /** As release 0.3.0 reads it. A book that has given no other image has all its pages in the heap. */
-    public synchronized MachineImage imageWithoutFiles() {
-        List<ByteString> runs = new ArrayList<>();
-        pages.values().forEach(page -> runs.add(records(page)));
-        runs.addAll(image().chunks());
-        return MachineImage.of(runs);
-    }
-
     /**
      * Puts either kind of image in place of all that it has. Pages that it has already are not read again, or a member that catches up
      * with a busy shard would fall behind its log with each snapshot.

@@ -16,20 +16,17 @@ public final class UnfinishedParts {
     private final Map<TxnId, Set<String>> devices = new HashMap<>();
     private final Map<TxnId, Set<String>> unheardBuildings = new HashMap<>();
 
-    /** Whether a restore goes on with the commits that have stages, so that nothing is lost of their parts. */
-    private final boolean keepsStages;
+    UnfinishedParts(ShardState state) {
 
-    UnfinishedParts(ShardState state, boolean keepsStages) {
-        this.keepsStages = keepsStages;
         state.devices.forEach((name, device) -> device.pending.values().forEach(part -> of(part.getTxn())
                 .add(part.getCommittedAs().isEmpty() ? name : part.getCommittedAs())));
         state.staged.all().forEach(part -> of(part.getStage().getTxn()).add(StagedParts.nameInCommit(part)));
         state.deliveries.values().forEach(deliveries -> deliveries.forEach(this::note));
     }
 
-    /** The devices that had yet to apply their parts of this commit. */
+    /** The devices that had yet to apply their parts of this commit. A restore goes on with a commit that has stages, so that has none. */
     public List<String> devicesOf(Decision decision) {
-        if (keepsStages && Lists.any(decision.getOpsList(), op -> op.getStage() > 0)) {
+        if (Lists.any(decision.getOpsList(), op -> op.getStage() > 0)) {
             return List.of();
         }
         Set<String> named = devices.getOrDefault(decision.getTxn(), Set.of());

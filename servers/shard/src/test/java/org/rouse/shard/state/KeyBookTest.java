@@ -123,10 +123,10 @@ class KeyBookTest {
                     .isEqualTo(expected == null || expected.getKey() < oldestUs ? null : expected.getValue());
             if (step % 1_000 == 0) {
                 model.values().removeIf(answer -> answer.getKey() < oldestUs);
-                KeyBook ofAnOlderRelease = restored(book.imageWithoutFiles());
-                ofAnOlderRelease.forgetOld(nowUs);
+                KeyBook copy = restored(book.image());
+                copy.forgetOld(nowUs);
                 assertThat(Set.copyOf(book.answers()))
-                        .isEqualTo(Set.copyOf(ofAnOlderRelease.answers()))
+                        .isEqualTo(Set.copyOf(copy.answers()))
                         .isEqualTo(
                                 model.values().stream().map(Map.Entry::getValue).collect(Collectors.toSet()));
             }
