@@ -80,9 +80,9 @@ class AlarmCauseTest extends RuleAlarmFixture {
         campus = new TestCampus(1_800_000_000_000_000L, 0, shelvedAtVersion, CALLS);
         submit("put a/store (\"storeroom\")");
         shelve(1);
-campus.log("a").inheritAllFrom(shelvedAtVersion);
-campus.clusterVersion = Release.NEWEST_VERSION;
-campus.pass(2_000);
+        campus.log("a").inheritAllFrom(shelvedAtVersion);
+        campus.clusterVersion = Release.NEWEST_VERSION;
+        campus.pass(2_000);
         submit("put a/store (\"theatre\")");
         acknowledge(1);
         submit("put a/store (\"storeroom\")");

@@ -47,8 +47,9 @@ class LatchUpgradeTest {
         LatchedCampus site = new LatchedCampus(4);
         site.latch("hold a/fan ('v', 80)");
         site.latch("release a/fan ('v')");
-site.campus.log("a").inheritAllFrom(4);
+        site.campus.log("a").inheritAllFrom(4);
         site.campus.clusterVersion = 6;
+        site.campus.pass(2_000);
 
         assertThat(site.run(NORMAL, "put a/fan ('v', 1)").getOutcome()).isEqualTo(COMMITTED);
     }

@@ -294,7 +294,7 @@ class LimitAlarmTest {
         shelve(order("above", "defrosting"), 3_600_000);
         campus.pass(1_000);
         campus.log("a").inheritAllFrom(4);
-campus.clusterVersion = Release.NEWEST_VERSION;
+        campus.clusterVersion = Release.NEWEST_VERSION;
         campus.pass(2_000);
         campus.gateway("a").sample("a/co2", 10);
         campus.pass(10_000);

@@ -4,14 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
-import java.util.function.UnaryOperator;
-import org.rouse.messages.Release;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Release;
 import org.rouse.messages.proto.Decision;
 import org.rouse.replication.Replica;
 import org.rouse.shard.proto.Fact;
@@ -73,24 +73,33 @@ final class TestLog {
     }
 
     /** Makes the log so far one of a release that can no longer lead: of its version, and without newer fields. A follower takes over. */
-void inheritAllFrom(int clusterVersion) {
-committed.replaceAll(bytes -> asOf(clusterVersion, CommittedState.parse(LogEntry.parser(), bytes).toBuilder().setFormat(clusterVersion).build()).toByteArray());
-campus.decisions.replaceAll(decision -> (Decision) asOf(clusterVersion, decision));
-electAFollower();
-}
+    void inheritAllFrom(int clusterVersion) {
+        committed.replaceAll(bytes -> asOf(
+                        clusterVersion,
+                        CommittedState.parse(LogEntry.parser(), bytes).toBuilder()
+                                .setFormat(clusterVersion)
+                                .build())
+                .toByteArray());
+        campus.decisions.replaceAll(decision -> (Decision) asOf(clusterVersion, decision));
+        electAFollower();
+    }
 
-private static Message asOf(int clusterVersion, Message message) {
-Message.Builder older = message.newBuilderForType();
-message.getAllFields().forEach((field, value) -> {
-if (Release.CURRENT.since().applyAsInt(field.getFullName()) <= clusterVersion) {
-UnaryOperator<Object> aged = item -> item instanceof Message inner ? asOf(clusterVersion, inner) : item;
-older.setField(field, value instanceof List<?> items ? items.stream().map(aged).toList() : aged.apply(value));
-}
-});
-return older.build();
-}
+    private static Message asOf(int clusterVersion, Message message) {
+        Message.Builder older = message.newBuilderForType();
+        message.getAllFields().forEach((field, value) -> {
+            if (Release.CURRENT.since().applyAsInt(field.getFullName()) <= clusterVersion) {
+                UnaryOperator<Object> aged = item -> item instanceof Message inner ? asOf(clusterVersion, inner) : item;
+                older.setField(
+                        field,
+                        value instanceof List<?> items
+                                ? items.stream().map(aged).toList()
+                                : aged.apply(value));
+            }
+        });
+        return older.build();
+    }
 
-private void elect(boolean hasFollowed, OptionalLong snapshotUs) {
+    private void elect(boolean hasFollowed, OptionalLong snapshotUs) {
         Shard former = shard;
         if (former != null) {
             former.stoppedLeading();

@@ -154,8 +154,6 @@ class TimedPartsTest {
         assertThat(commits("a")).isNotEmpty().allMatch(Commit::hasStart);
     }
 
-    
-
     private void boot(int revision) {
         campus.gateway("a").boot("a/lamp", revision);
         campus.pass(200);

@@ -47,8 +47,8 @@ public final class GuardedTransport implements Transport {
     private volatile ClusterSeal seal = new ClusterSeal(0);
     private volatile Predicate<String> isWelcomeStranger = node -> false;
     private volatile boolean apart;
-/** The cluster has yet to rise to a version that this release writes, so a node must show that it can read that. */
-private volatile boolean mayHaveOutdatedNodes;
+    /** The cluster has yet to rise to a version that this release writes, so a node must show that it can read that. */
+    private volatile boolean mayHaveOutdatedNodes;
 
     /** By node, the newest cluster version in its last heartbeat. */
     private final Map<String, Integer> newestVersions = new ConcurrentHashMap<>();
@@ -105,9 +105,9 @@ private volatile boolean mayHaveOutdatedNodes;
 
     /** From now on only the messages of this cluster pass. */
     public void belongTo(Directory directory) {
-seal = new ClusterSeal(directory.getCluster());
-mayHaveOutdatedNodes = directory.getVersion() > 0 && !Release.worksBeside(directory.getClusterVersion());
-}
+        seal = new ClusterSeal(directory.getCluster());
+        mayHaveOutdatedNodes = directory.getVersion() > 0 && !Release.worksBeside(directory.getClusterVersion());
+    }
 
     /** A node that stands apart says nothing but its heartbeats, to coordinators or to gateways. */
     void setApart(boolean standsApart) {

@@ -76,7 +76,7 @@ final class BranchEndings {
         chains.committed(branch);
 
         resolve(branch, true, interlockGuard.withheld(branch));
-        
+
         reservations.committed(branch);
 
         holdGuard.committed(branch);
