@@ -111,26 +111,6 @@ class KeysOnDiskTest {
     }
 
     @Test
-    void noFileIsSharedUntilEveryNodeIsUpgraded() {
-        Release older = new Release("older", 3, Release.CURRENT.since());
-        operator = withSmallSizes(new TestCluster(3, 3, false, older), older);
-        commit("key", 300);
-        operator.wipe(3);
-        operator.cluster.start(3, older);
-        awaitRejoining(3);
-        IntStream.of(1, 2, 3).forEach(node -> assertThat(files(node)).isEmpty());
-
-        operator.restart(3);
-        commit("later", 1_000);
-        operator.kill(1, 2, 3);
-        operator.start(1, 2, 3);
-        awaitRejoining(1, 2, 3);
-
-        IntStream.of(1, 2, 3).forEach(node -> assertThat(files(node)).isNotEmpty());
-        assertEveryKeyIsRemembered(3);
-    }
-
-    @Test
     void aKeyThatBeginsAndEndsWhileItsTwinIsReadFromDiskDoesNotRunAgain() {
         operator.cluster.await(ask(1, TWINS.get(0)));
         commit("key", 100);

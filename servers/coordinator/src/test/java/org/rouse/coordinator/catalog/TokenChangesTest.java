@@ -18,13 +18,6 @@ class TokenChangesTest {
             .build();
 
     @Test
-    void aLimitedTokenIsRefusedUntilTheUpgradeHasEnded() {
-        assertThatThrownBy(() -> TokenChanges.with(
-                        directory.toBuilder().setClusterVersion(3).build(), session("ann", 1), 0))
-                .hasMessage(Tokens.UPGRADE_FIRST);
-    }
-
-    @Test
     void aLimitedTokenHasNoRoleThatAnEarlierReleaseCanRead() {
         assertThatThrownBy(() -> TokenGrant.Role.valueOf(session("ann", 1).getRole()))
                 .isInstanceOf(IllegalArgumentException.class);

@@ -34,14 +34,12 @@ final class CellVersions {
     private @Nullable Alarm withheld;
 
     /**
-     * Leaves out the wired equipment whose mapping the gateway's release would misread, as by passing over an offset. A gateway of
-     * 0.3.0 tells its version only now and then.
+     * Leaves out the wired equipment whose mapping the gateway's release would misread, as by passing over an offset.
      */
     List<DeviceSpec> readableBy(String gateway, int newestVersion, List<DeviceSpec> members, long wallUs) {
         Map<Boolean, List<DeviceSpec>> byReadable = members.stream()
                 .collect(Collectors.partitioningBy(device -> !WiredSpecs.isWired(device)
-                        || Release.CURRENT.isReadableAt(
-                                Math.max(newestVersion, Release.FIRST_ROLLING_VERSION), WiredSpecs.link(device))));
+                        || Release.CURRENT.isReadableAt(newestVersion, WiredSpecs.link(device))));
         if (members.stream().anyMatch(device -> device.getCell().equals(gateway))) {
             long sinceUs = withheld == null ? wallUs : withheld.getSinceUs();
             List<DeviceSpec> unreadable = requireNonNull(byReadable.get(false));

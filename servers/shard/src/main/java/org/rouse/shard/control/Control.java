@@ -16,6 +16,7 @@ import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.home.Program;
 import org.rouse.shard.home.TransactionSpec;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.participant.WorkKind;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.tuples.Condition;
@@ -129,8 +130,8 @@ abstract sealed class Control implements TransactionSpec.Owner permits DerivedBa
     }
 
     @Override
-    public final boolean derives() {
-        return true;
+    public final WorkKind kind() {
+        return WorkKind.LOOP_STEP;
     }
 
     @Override

@@ -7,6 +7,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Op;
 import org.rouse.rules.Line;
 import org.rouse.shard.leading.Invariants;
+import org.rouse.shard.participant.WorkKind;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.PeerMessage;
@@ -46,6 +47,7 @@ final class BranchHandle {
     boolean rechecks;
 
     private final Home home;
+    private final WorkKind kind;
 
     /** The branches that its own was prepared on top of, and that are not known to have committed. */
     private final List<Conclusion> after = new ArrayList<>(0);
@@ -58,7 +60,8 @@ final class BranchHandle {
 
     private long tripUs;
 
-    BranchHandle(Home home, String building) {
+    BranchHandle(Home home, WorkKind kind, String building) {
+        this.kind = kind;
         this.home = home;
         this.building = building;
     }
@@ -120,7 +123,7 @@ final class BranchHandle {
         awaited = true;
         requestedUs = home.context.steadyUs();
         if (isHome()) {
-            home.participant.advance(request, lines);
+            home.participant.advance(request, kind, lines);
         } else {
             sentUs = NOT_SENT;
         }

@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.participant.WorkKind;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Progress;
@@ -18,11 +19,13 @@ import org.rouse.shard.state.ShardState;
 final class BranchHandles {
     private final Home home;
     private final TxnId txn;
+    private final WorkKind kind;
     private final int round;
     private final Map<String, BranchHandle> byBuilding = new LinkedHashMap<>();
 
-    BranchHandles(Home home, TxnId txn, int round) {
+    BranchHandles(Home home, TxnId txn, WorkKind kind, int round) {
         this.home = home;
+        this.kind = kind;
         this.txn = txn;
         this.round = round;
     }
@@ -37,7 +40,7 @@ final class BranchHandles {
     }
 
     BranchHandle open(String building) {
-        return byBuilding.computeIfAbsent(building, first -> new BranchHandle(home, building));
+        return byBuilding.computeIfAbsent(building, first -> new BranchHandle(home, kind, building));
     }
 
     boolean isAnyAwaited() {

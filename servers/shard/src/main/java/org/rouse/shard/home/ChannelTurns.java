@@ -297,9 +297,7 @@ public final class ChannelTurns {
     }
 
     private static boolean neverWaits(TransactionSpec work) {
-        return work.urgency() == Urgency.SAFETY
-                || work.cause().getDecision().hasFollows()
-                || work.owner().endsAcceptedWork();
+        return work.urgency() == Urgency.SAFETY || work.kind().finishesACommit();
     }
 
     private static boolean isTooLate(HomeTransaction transaction) {

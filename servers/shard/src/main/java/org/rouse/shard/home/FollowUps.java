@@ -21,6 +21,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.participant.WorkKind;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Delivery;
@@ -235,6 +236,11 @@ public final class FollowUps {
         tries.notBeforeUs = Long.MAX_VALUE;
         StagedPart first = parts.get(0);
         TransactionSpec.Owner owner = new TransactionSpec.Owner() {
+            @Override
+            public WorkKind kind() {
+                return WorkKind.STAGE;
+            }
+
             @Override
             public ErrorSource culprit() {
                 return ErrorSource.stagesOf(first.getStage().getTxn());

@@ -15,6 +15,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Owners;
 import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.participant.WorkKind;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.state.ActuatorHolds;
@@ -126,8 +127,8 @@ public final class HoldEndings {
         }
 
         @Override
-        public boolean endsAcceptedWork() {
-            return true;
+        public WorkKind kind() {
+            return WorkKind.END_OF_HOLD;
         }
 
         /** The owner may have held the output afresh meanwhile. If the device has just ended the hold, the release does no harm. */

@@ -18,6 +18,7 @@ import org.rouse.rules.Limits;
 import org.rouse.rules.SiteMap;
 import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.participant.WorkKind;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Shipment;
@@ -127,6 +128,11 @@ public final class ParcelReceiver {
     private void begin(Parcel parcel, List<Op> ops, Decided cause) {
         String sender = cause.getReceipt().getBuilding();
         TransactionSpec.Owner owner = new TransactionSpec.Owner() {
+            @Override
+            public WorkKind kind() {
+                return WorkKind.PARCEL;
+            }
+
             @Override
             public ErrorSource culprit() {
                 return ErrorSource.stagesOf(parcel.getStage().getTxn());

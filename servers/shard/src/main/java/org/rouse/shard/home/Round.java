@@ -60,7 +60,7 @@ final class Round {
         this.script = script;
         this.number = number;
         resume = () -> context.agenda().soon(transaction.own(this::proceed));
-        branches = new BranchHandles(home, transaction.id, number);
+        branches = new BranchHandles(home, transaction.id, transaction.work.kind(), number);
         values = new RoundValues(transaction.courses.bindingsFor(script));
         requests = new RoundRequests(transaction, script, number, values, this::asksLast, this::oldestVoteUs);
         unprobed = transaction.retryPolicy.probes()

@@ -15,6 +15,7 @@ import org.rouse.rules.Resets;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.participant.WorkKind;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.state.SupersededTuples;
@@ -108,6 +109,11 @@ public final class SupersededEvents implements TransactionSpec.Owner {
     @Override
     public boolean stillWants() {
         return taking != null && wanted != null && List.of(wanted).equals(taking.takes());
+    }
+
+    @Override
+    public WorkKind kind() {
+        return WorkKind.FIRING;
     }
 
     @Override

@@ -304,7 +304,7 @@ final class Admission {
                                 && !counterBatches.waitsFor(branch, claim);
                         (follows ? predecessors : obstacles).add(claim.branch);
                         // Which of a step's commands stand depends on the commands before it.
-                        if ((!commands || claim.movesHolds || branch.request.getDerives())
+                        if ((!commands || claim.movesHolds || branch.kind == WorkKind.LOOP_STEP)
                                 && !(effect instanceof Effect.Put && claim.device == null)) {
                             restsOn.add(claim.branch);
                         }

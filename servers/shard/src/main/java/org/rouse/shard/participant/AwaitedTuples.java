@@ -121,7 +121,7 @@ final class AwaitedTuples {
     String firstBagKeptFrom(Branch branch, List<Effect> effects) {
         if ((byBag.isEmpty() && expectedUntilUs.isEmpty())
                 || branch.urgency == Urgency.SAFETY
-                || branch.request.getFollowUp()) {
+                || branch.kind.isFollowUp()) {
             return null;
         }
         for (Effect effect : effects) {

@@ -19,7 +19,7 @@ final class DerivedBagGuard {
 
     /** A follow-up cannot be refused. What it puts wrongly is passed over, or put right. */
     static @Nullable Progress objection(LeaderContext context, Branch branch, List<Effect> effects) {
-        if (context.plan().derivations().isEmpty() || branch.request.getFollowUp()) {
+        if (context.plan().derivations().isEmpty() || branch.kind.isFollowUp()) {
             return null;
         }
         for (Effect effect : effects) {
@@ -37,11 +37,11 @@ final class DerivedBagGuard {
             }
             Tuple tuple = DeviceLines.entry(effect).tuple();
             boolean isOrder = derivation instanceof Setting && tuple.size() > 1;
-            if (isOrder && branch.request.getForClient() && !branch.request.getExplained()) {
+            if (isOrder && branch.kind == WorkKind.REQUEST && !branch.request.getExplained()) {
                 return branch.failed(
                         Reason.NOK, effect.bag(), "a setpoint or schedule is changed only with a reason; give --why");
             }
-            if (isOrder ? effect instanceof Effect.Take : branch.request.getDerives()) {
+            if (isOrder ? effect instanceof Effect.Take : branch.kind == WorkKind.LOOP_STEP) {
                 continue;
             }
             String objection = derivation instanceof Setting setting

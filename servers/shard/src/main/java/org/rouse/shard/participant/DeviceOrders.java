@@ -195,7 +195,7 @@ final class DeviceOrders {
                 branch.txn,
                 branch.urgency,
                 Math.max(1, branch.request.getWidth()),
-                branch.request.getStaged() || branch.request.getFollowUp() || branch.request.getForClient());
+                branch.request.getStaged() || branch.kind.isFollowUp() || branch.kind == WorkKind.REQUEST);
     }
 
     private static DeviceOp pinning(DeviceOp op, NumberedPart part) {

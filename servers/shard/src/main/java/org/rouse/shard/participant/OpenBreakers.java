@@ -15,7 +15,7 @@ final class OpenBreakers {
     /** Why an open breaker stops the branch, or null if it may go on. A follow-up always may, and so may a look that wakes nobody. */
     static @Nullable Progress objection(
             BatteryAdmission batteryAdmission, Branch branch, Collection<DeviceSpec> devices) {
-        if (branch.request.getFollowUp() || branch.request.getMeetsNobody()) {
+        if (branch.kind.isFollowUp() || branch.request.getMeetsNobody()) {
             return null;
         }
         for (DeviceSpec device : devices) {
@@ -32,7 +32,7 @@ final class OpenBreakers {
             if (branch.request.getWouldProbe()) {
                 return stop.setBreakerOpen(true).build();
             }
-            if (branch.request.getForClient() && finding != Finding.AILING && waitUs > branch.timeUs) {
+            if (branch.kind == WorkKind.REQUEST && finding != Finding.AILING && waitUs > branch.timeUs) {
                 return stop.setStatus(Progress.Status.FAILED).build();
             }
             if (waitUs > 0) {

@@ -43,7 +43,7 @@ final class PointReservations {
     /** A client's transaction, or a rule with all its attempts. */
     private record Claimant(@Nullable TxnId txn, int rule) {
         static Claimant of(Branch branch) {
-            return branch.request.getForClient()
+            return branch.kind == WorkKind.REQUEST
                     ? new Claimant(branch.txn, 0)
                     : new Claimant(null, branch.request.getCause());
         }
@@ -66,8 +66,7 @@ final class PointReservations {
 
     @Nullable
     String firstBagKeptFrom(Branch branch, List<Effect> effects) {
-        if (branch.request.getFollowUp()
-                || branch.endsAHold()
+        if (branch.kind.finishesACommit()
                 || (line.isEmpty() && context.state().staged().transactions().isEmpty())) {
             return null;
         }

@@ -54,7 +54,7 @@ final class SearchLocks {
 
     @Nullable
     String firstBagKeptFrom(Branch branch, List<Effect> effects) {
-        if (byBag.isEmpty() || branch.urgency == Urgency.SAFETY || branch.request.getFollowUp()) {
+        if (byBag.isEmpty() || branch.urgency == Urgency.SAFETY || branch.kind.isFollowUp()) {
             return null;
         }
         for (Effect effect : effects) {

@@ -61,7 +61,7 @@ public final class StandingCommands {
 
     /** The standing commands among these effects, which have one command at most for each output. */
     Set<Effect> among(Branch branch, List<Effect> effects) {
-        if (!branch.request.getDerives()) {
+        if (branch.kind != WorkKind.LOOP_STEP) {
             return Set.of();
         }
         Bags bags = claims.seenBy(branch);

@@ -17,12 +17,12 @@ class CellVersionsTest {
     @Test
     void aGatewayIsGivenNoEquipmentThatItsReleaseWouldMisread() {
         DeviceSpec plain = wired("b/plain", RegisterSpec.newBuilder().setAddress(1));
-        DeviceSpec swapped = wired("b/swapped", RegisterSpec.newBuilder().setLowByteFirst(true));
+        DeviceSpec newer = wired("b/newer", RegisterSpec.newBuilder().setWritesInDoubt(true));
 
-        assertThat(versions.readableBy("b/gw", 3, List.of(plain, swapped), 1)).containsExactly(plain);
-        assertThat(alarms()).extracting(Alarm::getSubject).containsExactly("b/swapped");
+        assertThat(versions.readableBy("b/gw", 5, List.of(plain, newer), 1)).containsExactly(plain);
+        assertThat(alarms()).extracting(Alarm::getSubject).containsExactly("b/newer");
 
-        assertThat(versions.readableBy("b/gw", 4, List.of(plain, swapped), 2)).containsExactly(plain, swapped);
+        assertThat(versions.readableBy("b/gw", 6, List.of(plain, newer), 2)).containsExactly(plain, newer);
         assertThat(alarms()).isEmpty();
     }
 
