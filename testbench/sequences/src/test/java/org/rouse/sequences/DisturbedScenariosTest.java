@@ -10,10 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.rouse.knownbugs.KnownBug;
 
 /**
  * Plays each scenario again for each entry of its logs, with a {@link Disturbance} after that entry. The outputs, holds, alarms, bags and
@@ -39,12 +37,6 @@ class DisturbedScenariosTest {
         assertThat(run.observations.subjectsThatWere(ScenarioRun.NOT_MET))
                 .as(String.join("\n", run.timeline))
                 .isEmpty();
-    }
-
-    @Test
-    @KnownBug(name = "far-rule-sees-an-old-aggregate", failsWith = "Expecting empty but was: [\"step 10\"]")
-    void aFarRuleSeesNoReadingBesideAnOldAggregate() throws IOException {
-        anUndisturbedRunMeetsItsExpectations("open/far-aggregate.txt");
     }
 
     @ParameterizedTest

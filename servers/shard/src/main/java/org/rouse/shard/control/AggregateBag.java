@@ -6,12 +6,15 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.rouse.rules.Aggregate;
 import org.rouse.rules.Priority;
 import org.rouse.rules.matching.AggregateTally;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Lags;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.ResumedSensors;
 import org.rouse.tuples.Condition;
@@ -47,12 +50,26 @@ final class AggregateBag extends DerivedBag {
     private final AggregateTally tally;
     private final Pattern reading;
 
+    /** Hears that rules may see another value, though the bag has not changed. */
+    private final Consumer<String> onView;
+
+    /** The lags that this leader has last given to the feed. */
+    private List<Lags.Due> fed;
+
     /** The last change of a reading that its latest value was worked out from. */
     private long workedOutUpTo;
 
-    AggregateBag(LeaderContext context, Home home, String bag, Priority priority, Aggregate aggregate) {
+    AggregateBag(
+            LeaderContext context,
+            Home home,
+            String bag,
+            Priority priority,
+            Aggregate aggregate,
+            Consumer<String> onView) {
         super(context, home, bag, priority, isPressing(context, bag, priority) ? 0 : SPACING_US);
         this.aggregate = aggregate;
+        this.onView = onView;
+        fed = context.state().lags().of(bag).getDuesList();
         tally = new AggregateTally(aggregate);
         reading = new Pattern(List.of(Condition.equalTo(Value.of(aggregate.point())), Condition.ANY));
         // A safety rule would take the lack of a value for the end of its match.
@@ -86,6 +103,7 @@ final class AggregateBag extends DerivedBag {
             reviewSoon();
         } else if (count(name)) {
             context.aggregateLags().note(bag, name, wanted(tuples(bag)));
+            feedLags();
             reviewSoon();
         }
     }
@@ -94,6 +112,9 @@ final class AggregateBag extends DerivedBag {
     void workedOut(boolean isShown) {
         workedOutUpTo = context.aggregateLags().lastChange();
         if (isShown) {
+            if (context.aggregateLags().hides(bag, tuples(bag))) {
+                onView.accept(bag);
+            }
             catchUp();
         }
     }
@@ -101,6 +122,23 @@ final class AggregateBag extends DerivedBag {
     private void catchUp() {
         if (context.aggregateLags().shown(bag, workedOutUpTo)) {
             context.wakeups().signal(bag);
+            feedLags();
+        }
+    }
+
+    /** Logs the lags for other buildings' rules, ahead of any feed. Those that can make no difference to a rule are left out. */
+    void feedLags() {
+        if (!context.plan().exported().contains(bag)
+                || context.clusterVersion() < 6
+                || (fed.isEmpty() && !isBusy() && !context.aggregateLags().hides(bag, tuples(bag)))) {
+            return;
+        }
+        Lags lags = context.aggregateLags().toFeed(bag);
+        if (!lags.getDuesList().equals(fed)) {
+            fed = lags.getDuesList();
+            Lags.Builder dated = lags.toBuilder()
+                    .setWithCursor(context.state().shardBags().feed().cursor());
+            context.agenda().match(() -> context.log().record(Fact.newBuilder().setLagging(dated)));
         }
     }
 

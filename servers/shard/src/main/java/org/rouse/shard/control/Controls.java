@@ -59,7 +59,14 @@ public final class Controls {
         Map<String, Priority> priorities = priorities();
         context.plan().derivations().forEach((bag, derivation) -> {
             if (derivation instanceof Aggregate aggregate) {
-                new AggregateBag(context, home, bag, priorities.getOrDefault(bag, Priority.NORMAL), aggregate).retire();
+                new AggregateBag(
+                                context,
+                                home,
+                                bag,
+                                priorities.getOrDefault(bag, Priority.NORMAL),
+                                aggregate,
+                                this::viewChanged)
+                        .retire();
             }
         });
     }
@@ -76,7 +83,9 @@ public final class Controls {
             Priority priority = readers.getOrDefault(bag, Priority.NORMAL);
             if (derivation instanceof Aggregate aggregate) {
                 // A plan may give a name to another device, and tells of no change in its bag. So this counts afresh.
-                controls.put(List.of(bag), new AggregateBag(context, home, bag, priority, aggregate));
+                AggregateBag counted = new AggregateBag(context, home, bag, priority, aggregate, this::viewChanged);
+                counted.feedLags();
+                controls.put(List.of(bag), counted);
             } else if (derivation instanceof Setting setting) {
                 keep.accept(
                         List.of(bag, setting, priority),
@@ -123,6 +132,12 @@ public final class Controls {
         if (!following.isEmpty()) {
             following.getOrDefault(bag, List.of()).forEach(control -> control.changed(bag));
         }
+    }
+
+    private void viewChanged(String aggregate) {
+        firings.bagChanged(aggregate);
+        feeds.bagChanged(aggregate);
+        following.getOrDefault(aggregate, List.of()).forEach(Control::reviewSoon);
     }
 
     /** Of the loops that are due. */

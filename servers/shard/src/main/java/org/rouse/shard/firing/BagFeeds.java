@@ -215,7 +215,11 @@ public final class BagFeeds {
                     Feed.Builder fact = facts.computeIfAbsent(
                             change.getCursor(),
                             at -> Feed.newBuilder().setBuilding(building).setCursor(at));
-                    if (!beginsInThePast(change)) {
+                    if (change.hasLags() && !change.getWhole()) {
+                        // First, so that rules take the reading for the change that they follow.
+                        facts.getOrDefault(change.getLags().getWithCursor(), fact)
+                                .addChanges(0, change);
+                    } else if (!beginsInThePast(change)) {
                         fact.addChanges(change);
                     }
                 }

@@ -79,10 +79,16 @@ final class LineHistory {
      * @param isCrowded too many tuples fitted to keep. It then has one if the whole rule matched, and none if not
      * @param isGuess its time is only a lower bound
      * @param lateByUs it may have happened so much before its time
+     * @param ownUs its own time, if it had to be put after a guessed step, or {@link #EVER_US} if nobody knows that. Otherwise {@code atUs}
      */
-    record Step(long atUs, List<Entry> tuples, boolean isCrowded, boolean isGuess, Watch watch, long lateByUs) {
+    record Step(
+            long atUs, List<Entry> tuples, boolean isCrowded, boolean isGuess, Watch watch, long lateByUs, long ownUs) {
         Step(long atUs, List<Entry> tuples, boolean isCrowded, boolean isGuess, Watch watch) {
-            this(atUs, tuples, isCrowded, isGuess, watch, 0);
+            this(atUs, tuples, isCrowded, isGuess, watch, 0, atUs);
+        }
+
+        boolean isPutOff() {
+            return ownUs != atUs;
         }
 
         boolean mayBeLate() {
@@ -99,7 +105,7 @@ final class LineHistory {
         }
 
         Step lateBy(long us) {
-            return us == lateByUs ? this : new Step(atUs, tuples, isCrowded, isGuess, watch, us);
+            return us == lateByUs ? this : new Step(atUs, tuples, isCrowded, isGuess, watch, us, ownUs);
         }
 
         boolean isUnobserved() {
@@ -260,7 +266,12 @@ final class LineHistory {
 
     /** Whether what it showed at this time has been forgotten, or was never logged. */
     boolean isForgottenAt(long atUs) {
-        return atUs < Math.max(steps.get(0).atUs, lastChangedUs) && (steps.size() == 1 || atUs < steps.get(1).atUs);
+        return atUs < rememberedFromUs();
+    }
+
+    long rememberedFromUs() {
+        long fromUs = Math.max(steps.get(0).atUs, lastChangedUs);
+        return steps.size() == 1 ? fromUs : Math.min(fromUs, steps.get(1).atUs);
     }
 
     /** No step can still come that is older than this. */
@@ -445,11 +456,6 @@ final class LineHistory {
         unlogged++;
     }
 
-    /** The newest step, which the log does not have yet, may be as early as this. */
-    void mayHaveSteppedAt(long earliestUs) {
-        steps.set(steps.size() - 1, last().lateBy(last().lateByUs + last().atUs - earliestUs));
-    }
-
     void forgetBefore(long atUs) {
         while (steps.size() > 1 && steps.get(1).atUs <= atUs) {
             steps.remove(0);
@@ -469,7 +475,7 @@ final class LineHistory {
         for (int index = kept; index < steps.size(); index++) {
             Step step = steps.get(index);
             Step before = index == 0 ? null : steps.get(index - 1);
-            news.addSteps(LoggedSteps.write(before, step, matchedAt.test(step.atUs)));
+            news.addSteps(LoggedSteps.write(before, step, matchedAt.test(step.atUs), context.clusterVersion()));
         }
         unlogged = 0;
         if (lastChangedUs > steps.get(0).atUs) {

@@ -20,7 +20,7 @@ final class LoggedSteps {
     private LoggedSteps() {}
 
     /** @param matched whether the whole rule matched at the step's time */
-    static RulePast.Step.Builder write(@Nullable Step before, Step step, boolean matched) {
+    static RulePast.Step.Builder write(@Nullable Step before, Step step, boolean matched, int clusterVersion) {
         RulePast.Step.Builder logged = RulePast.Step.newBuilder()
                 .setAtSteadyUs(step.atUs())
                 .setTooManyTuples(step.isCrowded() || isLong(step))
@@ -30,6 +30,9 @@ final class LoggedSteps {
                 .setUnobserved(step.isUnobserved())
                 .setBlind(step.watch() == Watch.BLIND)
                 .setUnread(step.watch() == Watch.UNREAD);
+        if (step.isPutOff() && clusterVersion >= 6) {
+            logged.setOwnSteadyUs(step.ownUs());
+        }
         for (Entry entry : isLong(step) ? step.tuples().subList(0, matched ? 1 : 0) : step.tuples()) {
             logged.addTuples(Protos.data(entry));
         }
@@ -56,7 +59,8 @@ final class LoggedSteps {
                     all == null,
                     step.getTimeIsAGuess(),
                     watchOf(step),
-                    step.getLateByUs());
+                    step.getLateByUs(),
+                    step.hasOwnSteadyUs() ? step.getOwnSteadyUs() : step.getAtSteadyUs());
             known = all != null && step.hasChange() ? undo(step.getChange(), all) : null;
         }
         return List.of(steps);

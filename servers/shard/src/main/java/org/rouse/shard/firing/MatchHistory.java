@@ -18,7 +18,7 @@ import org.rouse.shard.state.Lists;
  * A rule's {@link MatchTimeline}, and all that the rule remembers beside it: its last commit, and which matches are settled. It names a match
  * by a time within it, since a late step can move either end.
  *
- * <p>For a rule on several bags it is logged in the same entry as the changes that it follows. A rule on one needs only its {@link Mark}, except while it has an unwatched or skipped time, or a late date, to account for.
+ * <p>For a rule on several bags it is logged in the same entry as the changes that it follows. A rule on one needs only its {@link Mark}, except while it has an unwatched or skipped time, a late date or an edit to account for.
  */
 final class MatchHistory {
     final MatchTimeline timeline;
@@ -102,7 +102,9 @@ final class MatchHistory {
         if (past.hasHeadBeganSteadyUs()) {
             timeline.headBeganAt(past.getHeadBeganSteadyUs());
         } else if (mark != null && current != null && timeline.isHead(current)) {
-            timeline.headBeganAt(mark.getBeganSteadyUs() != 0 ? mark.getBeganSteadyUs() : mark.getSinceSteadyUs());
+            long beganUs = mark.getBeganSteadyUs() != 0 ? mark.getBeganSteadyUs() : mark.getSinceSteadyUs();
+            timeline.headBeganAt(beganUs);
+            timeline.wasTimedFrom(beganUs);
         }
         if (past.hasDebtBeganSteadyUs()) {
             debtBeganUs = past.getDebtBeganSteadyUs();
@@ -127,27 +129,8 @@ final class MatchHistory {
     Long observe(MatchTimeline.Sight sight) {
         Long fromUs = timeline.observe(sight, isSpent);
         isSpent = false;
-        Long changedUs = sight.changedUs();
-        if (fromUs != null && changedUs != null && fromUs - changedUs > MatchTimeline.BLUR_US) {
-            for (LineHistory track : timeline.tracks) {
-                if (track.bag().equals(sight.changed())
-                        && track.last().atUs() == fromUs
-                        && hasLostItsPlace(track, changedUs)) {
-                    track.mayHaveSteppedAt(changedUs);
-                }
-            }
-        }
         hasNews |= fromUs != null;
         return fromUs;
-    }
-
-    /** A change from before an edited rule's first steps is put after them, and so after other lines' changes that really followed it. */
-    private boolean hasLostItsPlace(LineHistory track, long changedUs) {
-        return changedUs < track.steps().get(0).atUs()
-                && Lists.any(
-                        timeline.tracks,
-                        other -> !other.bag().equals(track.bag())
-                                && (other.steps().size() > 1 || other.knownFromUs() > changedUs));
     }
 
     @Nullable
@@ -282,14 +265,7 @@ final class MatchHistory {
             moveUp(horizonUs, headBeginUs);
             crossedWallUs = headBeginUs <= beforeUs ? crossedWallUs : null;
         }
-        if (timeline.isOnOneBag
-                ? Lists.any(
-                        timeline.tracks,
-                        track -> track.wasBlind()
-                                || (isTimed && track.hasAny(step -> step.watch() == LineHistory.Watch.UNFOLLOWED))
-                                || track.hasAny(LineHistory.Step::isSkipped)
-                                || track.hasAny(LineHistory.Step::mayBeLate))
-                : !timeline.tracks.isEmpty()) {
+        if (needsTheLog()) {
             log();
         } else if (isInTheLog) {
             isInTheLog = false;
@@ -298,6 +274,21 @@ final class MatchHistory {
                             .setLookedBack(RulePast.newBuilder().setRule(id)));
         }
         hasNews = false;
+    }
+
+    private boolean needsTheLog() {
+        if (!timeline.isOnOneBag) {
+            return !timeline.tracks.isEmpty();
+        }
+        return (isTimed && timeline.awaitedStartUs().isPresent())
+                || Lists.any(timeline.tracks, track -> track.hasAny(this::isBeyondAMark));
+    }
+
+    private boolean isBeyondAMark(LineHistory.Step step) {
+        return step.watch() == LineHistory.Watch.BLIND
+                || step.isSkipped()
+                || step.mayBeLate()
+                || (isTimed && (step.watch() == LineHistory.Watch.UNFOLLOWED || step.isPutOff()));
     }
 
     /** The times that name the match at the new horizon go on naming it. Those of earlier matches go. */

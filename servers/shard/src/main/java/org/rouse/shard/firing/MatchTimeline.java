@@ -6,12 +6,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -39,18 +37,17 @@ final class MatchTimeline {
     static final long BLUR_US = 1_000_000;
 
     private static final long OPEN = Long.MAX_VALUE;
-    private static final int MOST_STEPS = 64;
 
-    /** More than twice what a device can keep. */
-    private static final int MOST_NEEDED_STEPS = 512;
+    /** How many steps of a line, and how many matches, can wait for a late reading. That is more than twice what a device can keep. */
+    private static final int MOST_STEPS = 512;
 
     final List<LineHistory> tracks = new ArrayList<>(0);
     final CrowdedTimes crowdedTimes = new CrowdedTimes(tracks);
     final WhenTruth truth;
     final boolean isOnOneBag;
 
-    /** When the rule got its present text. Older readings are put just after that. */
-    private final long startUs;
+    /** When the rule got its present text. No timer counts from before, though steps and matches keep their true times. */
+    private long startUs;
 
     private final LeaderContext context;
     private final Watermarks watermarks;
@@ -58,9 +55,6 @@ final class MatchTimeline {
 
     /** The times at which a commit took its match's tuple, so that the next match began. */
     private final NavigableSet<Long> cuts = new TreeSet<>();
-
-    /** For each step that had to be put after a guessed one, its own time. That is {@link LineHistory#EVER_US} if nobody knows it. */
-    private final NavigableMap<Long, Long> ownTimesUs = new TreeMap<>();
 
     /** No match is known from before this time. */
     private long horizonUs;
@@ -104,7 +98,7 @@ final class MatchTimeline {
             List<Effect> awaited,
             Matcher.@Nullable Solution match) {}
 
-    /** @param startUs when the first steps are taken to have happened, if the log has none */
+    /** @param startUs when the rule got its present text, if that was under this leader */
     MatchTimeline(LeaderContext context, Watermarks watermarks, Rule rule, RulePast past, Sight sight, long startUs) {
         this.context = context;
         this.watermarks = watermarks;
@@ -127,13 +121,13 @@ final class MatchTimeline {
         isOnOneBag = byBag.size() == 1;
         this.startUs = past.hasStartedSteadyUs() ? past.getStartedSteadyUs() : startUs;
         truth = new WhenTruth(rule.when(), tracks);
-        horizonUs = past.getLinesCount() > 0 && !tracks.isEmpty() ? LineHistory.EVER_US : startUs;
+        horizonUs = tracks.isEmpty() ? startUs : LineHistory.EVER_US;
         for (int index = 0; index < tracks.size(); index++) {
             LineHistory track = tracks.get(index);
             if (past.getLinesCount() > 0) {
                 track.resume(past.getLines(index), track.look(sight.bags, sight.match));
             } else {
-                track.begin(track.look(sight.bags, sight.match).dated(startUs, false));
+                track.begin(track.look(sight.bags, sight.match));
             }
         }
         findHorizon();
@@ -221,24 +215,33 @@ final class MatchTimeline {
         return isHead(match) ? headBeganUs : match.beginUs;
     }
 
-    /** How long a match that has ended may have lasted, if a guessed time or an edit has put off its beginning. Otherwise zero. */
-    long unsqueezedUs(Match match) {
-        Long fromUs = ownTimesUs.get(match.beginUs);
-        long untilUs = ownTimesUs.getOrDefault(match.endUs, match.endUs);
-        return fromUs == null ? 0 : (untilUs == LineHistory.EVER_US ? match.endUs : untilUs) - fromUs;
-    }
-
-    /** When the step at this time really happened, if a guessed one has put it off and its own time is known. */
-    OptionalLong putOffFromUs(long stepUs) {
-        Long ownUs = ownTimesUs.get(stepUs);
-        return ownUs == null || ownUs == LineHistory.EVER_US || ownUs < startUs
-                ? OptionalLong.empty()
-                : OptionalLong.of(ownUs);
+    /** From when the match can count towards the rule's timer. */
+    long timedFromUs(Match match) {
+        return Math.max(beganUs(match), startUs);
     }
 
     boolean beganBeforeItsRule(Match match) {
-        Long fromUs = ownTimesUs.get(match.beginUs);
-        return fromUs != null && fromUs > LineHistory.EVER_US && fromUs < startUs;
+        return beganUs(match) < startUs;
+    }
+
+    /** How long a match that has ended may have lasted, by the own times of its steps. */
+    long unsqueezedUs(Match match) {
+        long untilUs = ownUs(match.endUs);
+        return (untilUs == LineHistory.EVER_US ? match.endUs : untilUs) - ownUs(match.beginUs);
+    }
+
+    /** As {@link Step#ownUs}, of whichever line steps at this time. */
+    long ownUs(long stepUs) {
+        for (LineHistory track : tracks) {
+            if (track.stepsAt(stepUs) && track.at(stepUs).isPutOff()) {
+                return track.at(stepUs).ownUs();
+            }
+        }
+        return stepUs;
+    }
+
+    boolean isPutOff(Match match) {
+        return ownUs(match.beginUs) != match.beginUs;
     }
 
     /** The rule's start, if a reading from before it may still come. */
@@ -253,6 +256,11 @@ final class MatchTimeline {
 
     void headBeganAt(long atUs) {
         headBeganUs = atUs;
+    }
+
+    /** Keeps the timer of a rule that an edit has only renamed or moved. */
+    void wasTimedFrom(long atUs) {
+        startUs = Math.min(startUs, atUs);
     }
 
     /** The newest step of these lines within the current match. Each one's vote vouches for all the time since its own. */
@@ -328,7 +336,7 @@ final class MatchTimeline {
         return fromUs;
     }
 
-    /** Drops what no late step can change any more, and what there is no room for. What comes after {@code neededUs} is given more room. */
+    /** Drops what no late step can change any more, and what there is no room for. What comes after {@code neededUs} is kept while there is room. */
     void forgetOld(long neededUs) {
         if (!tracks.isEmpty()) {
             forgetSteps(neededUs);
@@ -346,9 +354,7 @@ final class MatchTimeline {
         while (!cuts.isEmpty() && cuts.first() <= horizonUs) {
             cuts.pollFirst();
         }
-        while (!ownTimesUs.isEmpty() && ownTimesUs.firstKey() < horizonUs) {
-            ownTimesUs.pollFirstEntry();
-        }
+
         Match head = matchAt(horizonUs);
         headBeganUs = head == null ? horizonUs : head.beginUs > beforeUs ? head.beginUs : headBeganUs;
         if (head != null) {
@@ -361,8 +367,7 @@ final class MatchTimeline {
         for (LineHistory track : tracks) {
             atUs = Math.min(atUs, track.watermarkUs());
         }
-        atUs = Math.max(crowdedUs(MOST_STEPS), isOnOneBag ? atUs : atUs - 2 * blurUs(atUs));
-        atUs = neededUs < atUs ? Math.max(neededUs, crowdedUs(MOST_NEEDED_STEPS)) : atUs;
+        atUs = Math.max(crowdedUs(), Math.min(neededUs, isOnOneBag ? atUs : atUs - 2 * blurUs(atUs)));
         long earliestUs = neededUs < atUs ? earliestUs(horizonUs) : OPEN;
         for (LineHistory track : tracks) {
             track.forgetBefore(atUs);
@@ -386,11 +391,12 @@ final class MatchTimeline {
         return earliestUs;
     }
 
-    /** The time before which all must go, to keep to so many steps of a line and so many matches. */
-    private long crowdedUs(int most) {
-        long atUs = matches.size() > most ? matches.get(matches.size() - most).beginUs : LineHistory.EVER_US;
+    /** The time before which all must go, to keep to {@link #MOST_STEPS}. */
+    private long crowdedUs() {
+        long atUs =
+                matches.size() > MOST_STEPS ? matches.get(matches.size() - MOST_STEPS).beginUs : LineHistory.EVER_US;
         for (LineHistory track : tracks) {
-            int surplus = track.steps().size() - most;
+            int surplus = track.steps().size() - MOST_STEPS;
             atUs = surplus > 0 ? Math.max(atUs, track.steps().get(surplus).atUs()) : atUs;
         }
         return atUs;
@@ -412,7 +418,7 @@ final class MatchTimeline {
             Step seen = track.look(sight.bags, sight.match);
             Step last = track.last();
             if (track.followGap(atUs) || track.followFirstReading(atUs) || track.isNews(seen)) {
-                followsAGuess |= last.isGuess() || (!ownTimesUs.isEmpty() && ownTimesUs.containsKey(last.atUs()));
+                followsAGuess |= last.isGuess() || last.isPutOff();
                 news.put(track, seen);
                 atUs = Math.max(atUs, track.last().atUs() + 1);
             }
@@ -423,24 +429,24 @@ final class MatchTimeline {
         boolean isGuess = changedUs != null
                 && context.plan().devices().containsKey(sight.changed)
                 && watermarks.isLooselyDated(sight.changed);
-        // A schedule's span that a step of the clock has passed over is dated back too, though no time has passed.
-        boolean predatesTheRule = changedUs != null
-                && changedUs < startUs
-                && !context.plan().stores().contains(sight.changed);
-        for (LineHistory track : predatesTheRule ? tracks : List.<LineHistory>of()) {
-            // All such readings are put just after the start, and those of one bag must keep their order there.
-            if (track.bag().equals(sight.changed)) {
-                atUs = Math.max(atUs, track.last().atUs() + 1);
-            }
-        }
-        if (changedUs != null && changedUs < atUs && (followsAGuess || predatesTheRule) && !isGuess) {
-            ownTimesUs.put(atUs, changedUs);
+        long ownUs = atUs;
+        if (changedUs != null && changedUs < atUs && followsAGuess && !isGuess) {
+            ownUs = changedUs;
         } else if (changedUs != null && changedUs >= context.steadyUs() && isGuess) {
             // A guess reaches the present only if the steady clock has missed some time.
-            ownTimesUs.put(atUs, LineHistory.EVER_US);
+            ownUs = LineHistory.EVER_US;
         }
         for (Map.Entry<LineHistory, Step> step : news.entrySet()) {
-            step.getKey().add(step.getValue().dated(atUs, isGuess).lateBy(lateByUs(sight)));
+            Step seen = step.getValue();
+            step.getKey()
+                    .add(new Step(
+                            atUs,
+                            seen.tuples(),
+                            seen.isCrowded(),
+                            isGuess,
+                            LineHistory.Watch.OBSERVED,
+                            lateByUs(sight),
+                            ownUs));
         }
         return atUs;
     }
@@ -463,12 +469,12 @@ final class MatchTimeline {
         for (Map.Entry<LineHistory, Step> step : news.entrySet()) {
             step.getKey()
                     .add(new Step(
-                            atUs,
-                            step.getValue().tuples(),
-                            false,
-                            false,
-                            step.getValue().watch(),
-                            lateByUs(sight)));
+                                    atUs,
+                                    step.getValue().tuples(),
+                                    false,
+                                    false,
+                                    step.getValue().watch())
+                            .lateBy(lateByUs(sight)));
         }
         return news.isEmpty() ? null : atUs;
     }

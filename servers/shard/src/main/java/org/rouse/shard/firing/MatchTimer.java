@@ -42,7 +42,7 @@ final class MatchTimer {
     /** @param takeover the newest that nobody has vouched for, if it counts */
     long sinceUs(DerivedMatches derived, Match match, @Nullable Takeover takeover) {
         MatchTimeline timeline = derived.timeline;
-        long sinceUs = Math.max(timeline.beganUs(match), takeover == null ? LineHistory.EVER_US : takeover.atUs());
+        long sinceUs = Math.max(timeline.timedFromUs(match), takeover == null ? LineHistory.EVER_US : takeover.atUs());
         if (trigger.dwellUs() == 0) {
             return sinceUs;
         }
@@ -65,7 +65,7 @@ final class MatchTimer {
     }
 
     boolean isNearlyDue(DerivedMatches derived, Match match) {
-        return derived.timeline.beganUs(match) + trigger.dwellUs() - trigger.context.steadyUs() < NEARLY_DUE_US;
+        return derived.timeline.timedFromUs(match) + trigger.dwellUs() - trigger.context.steadyUs() < NEARLY_DUE_US;
     }
 
     /** Shows the log a match that has yet to fire. Only one with a timer needs a mark, or one whose next firing must find its alarm or its doubt. */

@@ -101,7 +101,9 @@ final class MissRecorder {
         if (!mayProlong(match).isEmpty()) {
             return LineHistory.EVER_US;
         }
-        long fromUs = dwellUs > 0 && timeline.beganBeforeItsRule(match) ? match.beginUs() : Long.MAX_VALUE;
+        long fromUs = dwellUs > 0 && (timeline.beganBeforeItsRule(match) || timeline.isPutOff(match))
+                ? match.beginUs()
+                : Long.MAX_VALUE;
         for (LineHistory track : dwellUs == 0 || history.wasOwed(match) ? List.<LineHistory>of() : timeline.tracks) {
             Step gap = gapBefore(track, match);
             if (gap != null) {
@@ -174,9 +176,10 @@ final class MissRecorder {
         lateDates.judgeForgottenTimes(stepUs);
         for (LineHistory track : timeline.isOnOneBag ? List.<LineHistory>of() : timeline.tracks) {
             if (track.steps().size() > 2 && track.last().atUs() == stepUs) {
-                if (track.mayHold(track.last())
-                        ? mayHaveFittedInItsGap(track) || wasPutOffPastAMatch(track)
-                        : heldWhileOthersAreForgotten(track)) {
+                if (!track.mayHold(track.last()) && heldWhileOthersAreForgotten(track)) {
+                    cameTooLate(track, track.at(stepUs - 1).atUs(), stepUs);
+                } else if (track.mayHold(track.last())
+                        && (mayHaveFittedInItsGap(track) || wasPutOffPastAMatch(track))) {
                     cameTooLate(track.bag());
                 }
             }
@@ -185,6 +188,23 @@ final class MissRecorder {
 
     void cameTooLate(String bag) {
         failures.mayHaveMissed(rule, "readings of " + bag + " came too late to tell", List.of(bag), true);
+    }
+
+    /** One record stands for all the matches that the line may have had between these times, while another line's steps are forgotten. */
+    private void cameTooLate(LineHistory track, long fromUs, long untilUs) {
+        long knownUs = timeline.tracks.stream()
+                .filter(other -> !other.bag().equals(track.bag()))
+                .mapToLong(LineHistory::rememberedFromUs)
+                .max()
+                .orElse(untilUs);
+        String since = fromUs < LineHistory.EVER_US / 2 ? "" : " from " + second(fromUs);
+        String why = "readings of " + track.bag() + " came too late to tell how often it matched" + since + " until "
+                + second(Math.max(fromUs, Math.min(knownUs, untilUs)) + 1_000_000);
+        failures.mayHaveMissed(rule, why, List.of(track.bag()), true);
+    }
+
+    private Instant second(long steadyUs) {
+        return Instant.ofEpochSecond(context.wallUs(steadyUs) / 1_000_000);
     }
 
     /** A line that still holds may have begun to in time for a match that the others have ended and forgotten. False while it waits. */
@@ -209,7 +229,7 @@ final class MissRecorder {
             return false;
         }
         judgedStartsUs.put(track, fromUs);
-        cameTooLate(track.bag());
+        cameTooLate(track, fromUs, context.steadyUs());
         return true;
     }
 
@@ -284,8 +304,8 @@ final class MissRecorder {
     /** A reading is put after the one before it, even if that was dated by a guess. The other lines may have held and ended in between. */
     private boolean wasPutOffPastAMatch(LineHistory track) {
         long stepUs = track.last().atUs();
-        long fromUs = timeline.putOffFromUs(stepUs).orElse(stepUs);
-        if (track.mayHold(track.at(stepUs - 1))) {
+        long fromUs = track.last().ownUs();
+        if (fromUs == LineHistory.EVER_US || track.mayHold(track.at(stepUs - 1))) {
             return false;
         }
         Long sinceUs = null;
@@ -313,7 +333,7 @@ final class MissRecorder {
             return true;
         }
         if (dwellUs > 0) {
-            return match.endUs() - timeline.beganUs(match) >= dwellUs
+            return match.endUs() - timeline.timedFromUs(match) >= dwellUs
                     || isSqueezed(match)
                     || !joinedTooLate(match).isEmpty();
         }
@@ -326,8 +346,9 @@ final class MissRecorder {
     /** Whether only a guessed time or an edit has made it too short for its timer. */
     private boolean isSqueezed(Match match) {
         return dwellUs > 0
-                && match.endUs() - timeline.beganUs(match) < dwellUs
-                && timeline.unsqueezedUs(match) >= dwellUs;
+                && match.endUs() - timeline.timedFromUs(match) < dwellUs
+                && (timeline.isPutOff(match) ? timeline.unsqueezedUs(match) : match.endUs() - timeline.beganUs(match))
+                        >= dwellUs;
     }
 
     /** Whether its event may still be served: it is that of the match that stands, or has only given way to an older one. */
@@ -433,7 +454,9 @@ final class MissRecorder {
                 continue;
             }
             sinceUs = sinceUs != null ? sinceUs : atUs == match.beginUs() ? timeline.beganUs(match) : atUs;
-            if (dwellUs == 0 || anyLengthWillDo || untilUs - sinceUs >= dwellUs) {
+            if (dwellUs == 0
+                    || anyLengthWillDo
+                    || untilUs - Math.max(sinceUs, timeline.timedFromUs(match)) >= dwellUs) {
                 return true;
             }
         }
@@ -442,7 +465,7 @@ final class MissRecorder {
 
     /** Whether a late date may hide that the line failed before this time, and before the match's timer ran out. */
     private boolean mayEndTooSoon(LineHistory track, Match match, long untilUs) {
-        return track.mayFailEarlyAt(Math.min(untilUs - 1, timeline.beganUs(match) + dwellUs));
+        return track.mayFailEarlyAt(Math.min(untilUs - 1, timeline.timedFromUs(match) + dwellUs));
     }
 
     /** Whether no answer can tell any more what the line showed at this time of a match. */

@@ -2,25 +2,36 @@ package org.rouse.shard.leading;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Overlay;
+import org.rouse.shard.proto.Lags;
+import org.rouse.shard.state.FedLags;
+import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 
 /**
  * The logged readings that an aggregate's bag still lacks. That bag changes by a transaction, which follows the reading and waits for
  * the readers of the old value. Meanwhile a rule that reads such a device too is shown the value that has its reading, and cannot commit.
+ * A rule of another building gets that value from {@link FedLags}.
  */
 public final class AggregateLags {
     private final Map<String, Map<String, Due>> byBagAndDevice = new HashMap<>();
+    private final ShardState state;
     private long changes;
 
     /** What the bag should have held just after a device's last change. */
     private record Due(long change, List<Tuple> tuples) {}
+
+    AggregateLags(ShardState state) {
+        this.state = state;
+    }
 
     public void note(String bag, String device, List<Tuple> tuples) {
         byBagAndDevice.computeIfAbsent(bag, any -> new HashMap<>()).put(device, new Due(++changes, tuples));
@@ -43,12 +54,33 @@ public final class AggregateLags {
         return true;
     }
 
+    /** Whether some rule is shown other tuples than these, which the bag holds. */
+    public boolean hides(String bag, List<Tuple> shown) {
+        Map<String, Due> lacked = byBagAndDevice.get(bag);
+        return lacked != null
+                && lacked.values().stream()
+                        .anyMatch(due -> due.tuples.size() != shown.size() || !due.tuples.containsAll(shown));
+    }
+
+    /** Those of the devices that other buildings follow. */
+    public Lags toFeed(String bag) {
+        Lags.Builder lags = Lags.newBuilder().setBag(bag);
+        byBagAndDevice.getOrDefault(bag, Map.of()).entrySet().stream()
+                .filter(lag -> state.plan().exported().contains(lag.getKey()))
+                .sorted(Comparator.comparingLong(lag -> lag.getValue().change))
+                .forEach(lag -> lags.addDuesBuilder()
+                        .setDevice(lag.getKey())
+                        .addAllTuples(
+                                lag.getValue().tuples.stream().map(Protos::data).toList()));
+        return lags.build();
+    }
+
     public void clear() {
         byBagAndDevice.clear();
     }
 
     public boolean isEmpty() {
-        return byBagAndDevice.isEmpty();
+        return byBagAndDevice.isEmpty() && state.lags().isEmpty();
     }
 
     public boolean lacksAny(String bag, Collection<String> devices) {
@@ -74,7 +106,7 @@ public final class AggregateLags {
     private @Nullable Due due(String bag, Collection<String> devices) {
         Map<String, Due> lacked = byBagAndDevice.get(bag);
         if (lacked == null) {
-            return null;
+            return state.plan().imports(bag) ? fed(bag, devices) : null;
         }
         Due newest = null;
         for (String device : devices) {
@@ -82,5 +114,14 @@ public final class AggregateLags {
             newest = due != null && (newest == null || due.change > newest.change) ? due : newest;
         }
         return newest;
+    }
+
+    private @Nullable Due fed(String bag, Collection<String> devices) {
+        return state.lags().of(bag).getDuesList().stream()
+                .filter(due -> devices.contains(due.getDevice()))
+                .reduce((older, newer) -> newer)
+                .map(due -> new Due(
+                        0, due.getTuplesList().stream().map(Protos::tuple).toList()))
+                .orElse(null);
     }
 }

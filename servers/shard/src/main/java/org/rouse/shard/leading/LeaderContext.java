@@ -32,7 +32,7 @@ public final class LeaderContext {
     private final LeaderTasks agenda;
     private final Proposals log;
     private final Wakeups wakeups = new Wakeups();
-    private final AggregateLags aggregateLags = new AggregateLags();
+    private final AggregateLags aggregateLags;
     private final Indexer indexer;
     private final Trace trace;
     private final BatteryAdmission batteryAdmission;
@@ -70,6 +70,7 @@ public final class LeaderContext {
         this.loop = loop;
         this.steadyOffsetUs = steadyUs - loop.nowUs();
         this.state = state;
+        this.aggregateLags = new AggregateLags(state);
         this.heapLimits = heapLimits;
         this.duties = new DutyGuard(this);
         this.batteryAdmission =

@@ -94,6 +94,10 @@ public final class FollowedBags {
             state.shardBags.reset(bag);
             unfinished.remove(bag);
         }
+        if (feed.getWhole() || change.getWhole() || change.hasLags()) {
+            state.lags.put(bag, change.getLags());
+            state.shardBags.touch(bag);
+        }
         if (change.getPaged()) {
             unfinished.add(bag);
         }

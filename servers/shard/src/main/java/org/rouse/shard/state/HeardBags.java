@@ -40,9 +40,10 @@ public final class HeardBags {
                 }
             }
         }
-        return BagChange.newBuilder()
+        BagChange.Builder whole = BagChange.newBuilder()
                 .setBag(bag)
                 .addAllAdded(entries.stream().map(Protos::data).toList());
+        return state.lags.of(bag).getDuesCount() == 0 ? whole : whole.setLags(state.lags.of(bag));
     }
 
     void hear(HeardInPause heard) {

@@ -82,6 +82,7 @@ final class Installation {
         state.staged.followPlan();
         state.spread.followPlan();
         state.copies.followPlan();
+        state.lags.followPlan(plan);
     }
 
     /** False if the name has passed to another bag, of whose tuples its followers know nothing. */

@@ -56,6 +56,7 @@ public final class ShardState {
     final Map<Long, HeldUp> heldUp = new LinkedHashMap<>();
 
     final FollowedBags copies = new FollowedBags(this);
+    final FedLags lags = new FedLags();
     final HeardBags heard = new HeardBags(this);
     final RulePasts pasts = new RulePasts();
     final TakenAbroad takenAbroad = new TakenAbroad();
@@ -166,6 +167,7 @@ public final class ShardState {
             case DISABLED -> notes.disable(fact.getDisabled());
             case RENAME_NOTICE -> notes.note(fact.getRenameNotice());
             case FOLLOWED -> copies.follow(fact.getFollowed());
+            case LAGGING -> lags.feed(fact.getLagging(), shardBags);
             case DIAGNOSED -> HealthFacts.diagnose(this, fact.getDiagnosed());
             case RAISED -> {
                 alarms.raise(fact.getRaised(), factVersion);
@@ -292,6 +294,10 @@ public final class ShardState {
     /** Of the tuples in this building's own bags. */
     public long ownHeapBytes() {
         return shardBags.heapBytes() - copies.heapBytes();
+    }
+
+    public FedLags lags() {
+        return lags;
     }
 
     public HeardBags heard() {

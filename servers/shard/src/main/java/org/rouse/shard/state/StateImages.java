@@ -31,6 +31,7 @@ public final class StateImages {
                 .addAllMarks(state.marks.values())
                 .addAllMoments(state.moments.values())
                 .addAllArrivedRules(state.arrivedRules)
+                .addAllLags(state.lags.all())
                 .addAllCascades(state.cascades.values())
                 .addAllHeldUp(state.heldUp.values())
                 .addAllUndecided(state.undecided.values())
@@ -93,6 +94,7 @@ public final class StateImages {
         state.epoch = new Epoch(image.getEpoch(), image.getTermOffset(), image.hasPause() ? image.getPause() : null);
         state.takenAbroad.readFrom(image);
         state.copies.readFrom(image);
+        state.lags.readFrom(image);
         state.pasts.readFrom(image);
         state.spread.readFrom(image);
         state.alarms.readFrom(image);

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Attempt;
 
 /** An alternative fits while it is jammed, and another line comes and goes meanwhile. Seed 93000511 of {@code soak --rooms} found it. */
@@ -20,12 +19,24 @@ class FlickerBehindASilenceTest {
     }
 
     @Test
-    @KnownBug(name = "many-late-matches-share-a-record", failsWith = "one record for each match")
     void sixtyMatchesHaveARecordEach() {
         assertThat(missed(60).size()).as("one record for each match").isGreaterThanOrEqualTo(60);
     }
 
+    @Test
+    void matchesBeyondWhatALineKeepsShareOneRecord() {
+        List<Attempt> missed = missed(300);
+
+        assertThat(missed)
+                .filteredOn(attempt -> !attempt.doubt().mayHaveMissed())
+                .hasSizeBetween(255, 299);
+        assertThat(missed)
+                .filteredOn(attempt -> attempt.doubt().mayHaveMissed())
+                .hasSize(1);
+    }
+
     private List<Attempt> missed(int matches) {
+        int endMs = Math.max(25_000, 11_000 + 140 * matches);
         Stage stage = new Stage(folder)
                 .allowanceUa(600)
                 .device("a/w", "sensor", "0")
@@ -34,11 +45,11 @@ class FlickerBehindASilenceTest {
                 .actuators("a/fan")
                 .rules(
                         "rule vent; priority safety; when; rd a/w (\"v\", 1); or a/x (\"v\", 1); none a/y (\"v\", 1); do; put a/fan (\"v\", 1); end")
-                .fault("at: 5s, do: jam, target: device a/x, for: 25s")
+                .fault("at: 5s, do: jam, target: device a/x, for: " + endMs + "ms")
                 .sample(2_000, "a/w", 1, "")
                 .sample(4_000, "a/w", 0, "")
                 .sample(7_000, "a/x", 1, "")
-                .sample(25_000, "a/x", 0, "");
+                .sample(endMs, "a/x", 0, "");
         for (int change = 0; change < 2 * (matches - 1); change++) {
             stage.sample(10_000 + 70L * change, "a/y", 1 - change % 2, "");
         }

@@ -64,6 +64,19 @@ class OpenMatchBugsTest {
     }
 
     @Test
+    void aTimedMatchThatFollowsASensorsPowerCutInAnOutageKeepsItsLengthUnderTheNextLeader() {
+        Stage stage = stage("when for 16s; rd a/s-1 (\"v\", > 0)")
+                .fault("at: 20s, do: kill, target: coordinators, for: 36s")
+                .sample(24_000, "a/s-1", -1, "")
+                .fault("at: 32s, do: kill, target: device a/s-1, for: 6s")
+                .sample(44_000, "a/s-1", 1, "")
+                .fault("at: 66s, do: kill, target: leader a, for: 5s")
+                .sample(71_000, "a/s-1", 0, "");
+
+        assertThat(stage.play(200).attempts("purge")).hasSize(1);
+    }
+
+    @Test
     void aMatchWhoseBeginningALateReadingMovesIsMissedOnce() {
         for (int lateMs = 0; lateMs <= 4_000; lateMs += 1_000) {
             Stage stage = stage("priority safety; when; " + EITHER + "rd a/s-3 (\"v\", > 0)")

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.recovery.RecoveryOrders;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.record.FaultLine;
@@ -132,7 +131,6 @@ class PausedTimersTest {
     }
 
     @Test
-    @KnownBug(name = "edit-lines-up-two-late-sensors", failsWith = "no-false-miss")
     void readingsOfTwoSensorsFromBeforeAnEditMakeNoFalseMiss() {
         Stage stage = room("when; rd a/x (\"v\", > 0); rd a/y (\"v\", > 0)")
                 .fault("at: 5s, do: jam, target: device a/x, for: 35s")
@@ -144,6 +142,30 @@ class PausedTimersTest {
                 .at(33_000, this::edit);
 
         assertThat(stories(stage)).doesNotContain("missed");
+    }
+
+    @Test
+    void aMatchOfTwoSensorsFromBeforeAnEditIsMissed() {
+        Stage stage = room("when; rd a/x (\"v\", > 0); rd a/y (\"v\", > 0)")
+                .fault("at: 5s, do: jam, target: device a/x, for: 35s")
+                .fault("at: 5s, do: jam, target: device a/y, for: 35s")
+                .sample(8_000, "a/y", 1, "")
+                .sample(11_000, "a/y", 0, "")
+                .sample(14_000, "a/y", 1, "")
+                .sample(18_000, "a/x", 1, "")
+                .sample(23_000, "a/x", 0, "")
+                .sample(27_000, "a/y", 0, "")
+                .at(33_000, this::edit);
+
+        assertThat(stories(stage)).containsExactly("missed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTimerCountsFromTheEditThoughItsReadingIsOlder(boolean failsOver) {
+        Played played = editedWhileUnheard("", 100_000, failsOver).play(120);
+
+        assertThat(played.commits("purge")).singleElement().matches(commit -> commit.begunUs() >= 54_000_000);
     }
 
     @Test
@@ -203,7 +225,6 @@ class PausedTimersTest {
     }
 
     @Test
-    @KnownBug(name = "failover-forgets-a-match-from-before-an-edit", failsWith = "no-silent-miss")
     void aMatchFromBeforeAnEditIsOnRecordThoughItEndsUnderTheNextLeader() {
         Stage stage = room("when for 16s; rd a/x (\"v\", ?x > 0)")
                 .fault("at: 3s, do: jam, target: device a/x, for: 35s")
