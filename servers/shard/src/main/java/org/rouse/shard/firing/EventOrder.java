@@ -149,12 +149,11 @@ final class EventOrder {
     /** Whether only devices or other transactions keep the rule from serving a match. */
     private boolean isGettingOn() {
         OwedFiring owed = trigger.owed;
-        Long restingUs = context.state().restingSinceUs(trigger.id);
+        
         return (owed == null ? trigger.dwellUs() == 0 : !owed.equals(refused))
                 && !trigger.inputs.lackOne()
                 && context.state().notes().disabled(trigger.rule.name(), context.steadyUs()) == null
-                && (restingUs == null
-                        || context.steadyUs() - restingUs >= trigger.rule.rest().toNanos() / 1000);
+                && trigger.logged().restLeftUs(trigger.rule, context.steadyUs()) == 0;
     }
 
     /** Those that some rule without such an output is due to take are left to it. */
@@ -178,7 +177,7 @@ final class EventOrder {
 
     private void supersede(String device, List<Entry> events) {
         HeldUp.Builder held = HeldUp.newBuilder().setRule(trigger.id).setWhy("newer events have been served");
-        HeldUp before = context.state().heldUp(trigger.id);
+        HeldUp before = trigger.logged().heldUp();
         for (HeldUp.Queue queue : before == null ? List.<HeldUp.Queue>of() : before.getSupersededList()) {
             IndexedBag bag = context.state().shardBags().bag(queue.getBag());
             if (bag == null || bag.find(Protos.pattern(queue.getPatternList())).hasNext()) {

@@ -129,7 +129,9 @@ final class FiringBackoff {
      * there already or that loop may have set it off.
      */
     private void inherit() {
-        Cascade last = context.steadyUs() < inheritsUntilUs ? context.state().lastCascade(rule) : null;
+        Cascade last = context.steadyUs() < inheritsUntilUs
+                ? context.state().rule(rule).cascade()
+                : null;
         doubted |= inheritsUntilUs != Long.MIN_VALUE && !wasIdle;
         inheritsUntilUs = Long.MIN_VALUE;
         if (last == null || !isLive(last) || (wasIdle && !goesOnFrom(last))) {
@@ -151,7 +153,7 @@ final class FiringBackoff {
     }
 
     private void bequeath() {
-        Cascade last = context.state().lastCascade(rule);
+        Cascade last = context.state().rule(rule).cascade();
         boolean isNews = cascade >= SHORTEST_LOGGED_CASCADE || (last != null && isLive(last));
         if (!isNews) {
             return;
@@ -169,7 +171,7 @@ final class FiringBackoff {
 
     private void strikeOff() {
         strikingOff = null;
-        Cascade last = context.state().lastCascade(rule);
+        Cascade last = context.state().rule(rule).cascade();
         if (last != null && isLive(last)) {
             context.log().record(Fact.newBuilder().setCascaded(last.toBuilder().clearLength()));
         }
@@ -259,7 +261,7 @@ final class FiringBackoff {
     void cameToRest() {
         cascade = 0;
         wasIdle = true;
-        Cascade last = strikingOff == null ? context.state().lastCascade(rule) : null;
+        Cascade last = strikingOff == null ? context.state().rule(rule).cascade() : null;
         if (last != null && isLive(last)) {
             strikingOff = context.agenda().after(last.getEveryUs() + OVERDUE_US, this::strikeOff);
         }

@@ -66,7 +66,7 @@ final class MatchHistory {
         this.id = id;
 
         timeline = new MatchTimeline(context, watermarks, rule, past, sight, startUs);
-        isInTheLog = context.state().pasts().of(id).getLinesCount() > 0;
+        isInTheLog = context.state().rule(id).hasAPast();
         hasAlternatives = Alternatives.occurIn(rule.when());
         isTimed = !rule.dwell().isZero();
         hasNews = past.getLinesCount() == 0;
@@ -74,7 +74,7 @@ final class MatchHistory {
         firsts.addAll(past.getFirstsSteadyUsList());
         lastCommit = past.hasEnded() ? past.getEnded() : null;
         timeline.observe(sight, false);
-        inherit(past, context.state().mark(id));
+        inherit(past, context.state().rule(id).mark());
     }
 
     /** The mark was logged with the steps, so it speaks of the match that stands. */

@@ -50,7 +50,7 @@ final class MatchTimer {
         countRestart(observedUs);
         sinceUs = timeline.crowdedTimes.knownFromUs(Math.max(sinceUs, observedUs));
         sinceUs = latestUs(timeline, sinceUs);
-        Mark mark = trigger.context.state().mark(trigger.id);
+        Mark mark = trigger.logged().mark();
         if (isInherited && mark != null && !mark.getFired() && mark.getSinceSteadyUs() > sinceUs) {
             floorUs = mark.getSinceSteadyUs();
         } else if (timeline.isHead(match)) {
@@ -72,7 +72,7 @@ final class MatchTimer {
     void mark(DerivedMatches derived, Match match, long sinceUs) {
         long beganUs = derived.timeline.beganUs(match);
         LeaderContext context = trigger.context;
-        Mark mark = context.state().mark(trigger.id);
+        Mark mark = trigger.logged().mark();
         boolean isInDoubt = !trigger.unknownAggregates.inDoubt().isEmpty();
         if (trigger.dwellUs() == 0) {
             if (!isInDoubt && (mark == null || !trigger.alarmCauses.areAny())) {
@@ -108,7 +108,7 @@ final class MatchTimer {
     void clear() {
         isInherited = false;
         restarts = 0;
-        if (trigger.context.state().mark(trigger.id) != null) {
+        if (trigger.logged().mark() != null) {
             trigger.context
                     .log()
                     .record(Fact.newBuilder().setMarked(Mark.newBuilder().setRule(trigger.id)));

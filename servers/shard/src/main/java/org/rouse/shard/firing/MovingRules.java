@@ -12,7 +12,6 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Rest;
 import org.rouse.shard.state.RaisedAlarms;
-import org.rouse.shard.state.ShardState;
 
 /** Reads a rule's match, timer, rest and alarms in the home that it leaves, and logs them in its next. */
 public final class MovingRules {
@@ -50,16 +49,16 @@ public final class MovingRules {
 
     public static RuleProgress progressOf(LeaderContext context, long rule) {
         RuleProgress.Builder progress = RuleProgress.newBuilder().setRule(rule);
-        Mark mark = context.state().mark(rule);
+        Mark mark = context.state().rule(rule).mark();
         if (mark != null) {
             progress.setMatchedForUs(context.steadyUs() - Math.max(0, mark.getSinceSteadyUs()));
         }
         if (mark != null && mark.getFired()) {
             progress.setFiredWith(mark.getSignature()).addAllAlsoFiredWith(mark.getOthersList());
         }
-        Long restingUs = context.state().restingSinceUs(rule);
+        Long restingUs = context.state().rule(rule).restingSinceUs();
         if (restingUs != null) {
-            progress.setRestedForUs(restingUs == ShardState.UNDATED ? 0 : context.steadyUs() - restingUs);
+            progress.setRestedForUs(Math.max(0, context.steadyUs() - restingUs));
         }
         Rule moving = context.plan().rules().get(rule);
         context.state().alarms().all().stream()

@@ -61,7 +61,7 @@ final class RepeatedTimeGuard {
 
     /** The rule has no match, and a bag other than the clock has changed. */
     void followOtherLines() {
-        Moment last = context.state().lastMoment(id);
+        Moment last = context.state().rule(id).moment();
         if (last != null && !last.getSpent() && !matchesAt(last.getMinute())) {
             note(
                     changesWhatItWatches()
@@ -78,7 +78,7 @@ final class RepeatedTimeGuard {
 
     /** Whether the rule must not act on this match for now. */
     boolean holdsBack(Matcher.Solution match, boolean begunByClock) {
-        Moment last = context.state().lastMoment(id);
+        Moment last = context.state().rule(id).moment();
         if (last == null || !last.getSpent() || isOnSamples(match)) {
             return false;
         }
@@ -90,7 +90,7 @@ final class RepeatedTimeGuard {
     }
 
     private @Nullable Moment repeated() {
-        Moment last = context.state().lastMoment(id);
+        Moment last = context.state().rule(id).moment();
         long minutes = last == null ? -1 : last.getMinute() - ClockFacts.shownMinute(context.state());
         return minutes >= 0 && minutes < ClockFacts.LONGEST_REPEAT_MINUTES ? last : null;
     }

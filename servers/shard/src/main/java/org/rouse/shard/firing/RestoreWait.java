@@ -60,7 +60,7 @@ final class RestoreWait {
         if (context.state().epoch().isHalfRestored()) {
             return true;
         }
-        Mark mark = context.state().mark(trigger.id);
+        Mark mark = trigger.logged().mark();
         boolean hasFired = mark != null && mark.getFired();
         // In a pause, another building's bags may change only because they are being loaded.
         boolean isNews = hasChanged && (!context.isPaused() || context.plan().owns(trigger.changed));

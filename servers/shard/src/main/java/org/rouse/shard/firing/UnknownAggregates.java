@@ -45,7 +45,7 @@ final class UnknownAggregates {
         if (aggregates.isEmpty()) {
             return false;
         }
-        Mark mark = context.state().mark(trigger.id);
+        Mark mark = trigger.logged().mark();
         Pause pause = context.state().epoch().pause();
         if (!isSafety() && pause != null && pause.hasLoadedSteadyUs() && Lists.any(aggregates, context.plan()::owns)) {
             return true;

@@ -3,13 +3,11 @@ package org.rouse.shard.state;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.DeviceSpec;
-import org.rouse.messages.proto.HeldUp;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Unit;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.Holding;
-import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Served;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.HoldTerms;
@@ -35,30 +33,15 @@ final class BuildingImages {
                     .setBy(order.getBy());
         }
         AlarmBackups.save(state, oversight, steadyUs);
-        state.heldUp.values().forEach(held -> oversight.addHeldUp(shifted(held, -steadyUs)));
+        state.rules.all().forEach(rule -> rule.saveWaits(oversight, steadyUs));
         DroppedOutputs.writeTo(state, oversight);
         state.shardBags.entries(state.plan.health()).stream()
                 .filter(entry -> !UnknownHealth.isOne(entry))
                 .forEach(entry -> oversight.addHealth(Protos.data(entry)));
         oversight.setHighestIncarnation(UnitCounters.highest(state).getIncarnation());
         oversight.setShownMinute((int) ClockFacts.shownMinute(state));
-        state.rests.forEach((rule, sinceUs) ->
-                oversight.addRestingBuilder().setRule(rule).setForUs(steadyUs - Math.min(sinceUs, steadyUs)));
         state.plan.devices().keySet().forEach(name -> addSurpluses(oversight, name, state.device(name), steadyUs));
         return oversight.build();
-    }
-
-    static HeldUp shifted(HeldUp held, long byUs) {
-        if (!held.hasSinceSteadyUs()) {
-            return held;
-        }
-        HeldUp.Builder moved = held.toBuilder();
-        moved.getEventDatesBuilderList()
-                .forEach(event -> event.setSteadyUs(event.getSteadyUs() + byUs).setCrossedOutage(true));
-        moved.getFarCommandsBuilderList().forEach(command -> command.setSteadyUs(command.getSteadyUs() + byUs));
-        return moved.setSinceSteadyUs(held.getSinceSteadyUs() + byUs)
-                .setCrossedOutage(true)
-                .build();
     }
 
     private static void addSurpluses(
@@ -86,15 +69,7 @@ final class BuildingImages {
                 .setBuilding(state.plan.source().getBuilding())
                 .addAllReceipts(state.parcels.receipts());
         state.plan.devices().values().forEach(device -> image.addDevices(of(state, device, steadyUs)));
-        for (Mark mark : state.marks.values()) {
-            if (mark.getFired()) {
-                image.addFiredBuilder()
-                        .setRule(mark.getRule())
-                        .setSignature(mark.getSignature())
-                        .addAllOthers(mark.getOthersList())
-                        .setHandedOver(mark.getHandedOver());
-            }
-        }
+        state.rules.all().forEach(rule -> rule.saveMatch(image));
         return image;
     }
 

@@ -16,7 +16,6 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.shard.proto.BagChange;
-import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Moment;
 import org.rouse.shard.proto.Ticked;
 import org.rouse.tuples.Entry;
@@ -72,16 +71,9 @@ public final class ClockFacts {
         // A step forward shows only the minutes at which a rule turns, so a match that stands has lasted through the
         // rest.
         long passed = Math.max(before, now - 1);
-        state.moments.replaceAll((rule, moment) -> {
-            Mark mark = state.mark(rule);
-            long minute = mark != null && mark.getFired() ? Math.max(passed, moment.getMinute()) : moment.getMinute();
-            return moment.toBuilder()
-                    .setMinute(minute)
-                    .setHeldBack(moment.getHeldBack() && now <= minute)
-                    .build();
-        });
-        if (state.moments.values().stream().anyMatch(moment -> moment.getMinute() - now >= LONGEST_REPEAT_MINUTES)) {
-            state.moments.clear();
+        state.rules.changeAll(rule -> rule.followClock(passed, now));
+        if (state.rules.anyMoment(moment -> moment.getMinute() - now >= LONGEST_REPEAT_MINUTES)) {
+            state.rules.forgetMoments(moment -> true);
         }
     }
 
@@ -100,20 +92,10 @@ public final class ClockFacts {
         if (state.factVersion >= 3) {
             long now = shownMinute(state);
             Set<String> moved = outputs(state, moment.getRule());
-            state.moments
-                    .values()
-                    .removeIf(other ->
-                            other.getMinute() > now && !Collections.disjoint(moved, outputs(state, other.getRule())));
+            state.rules.forgetMoments(
+                    other -> other.getMinute() > now && !Collections.disjoint(moved, outputs(state, other.getRule())));
         }
-        state.moments.put(moment.getRule(), moment);
-    }
-
-    static void note(ShardState state, Moment moment) {
-        if (moment.getMinute() == 0) {
-            state.moments.remove(moment.getRule());
-        } else {
-            state.moments.put(moment.getRule(), moment);
-        }
+        state.rules.note(moment);
     }
 
     private static Set<String> outputs(ShardState state, long id) {

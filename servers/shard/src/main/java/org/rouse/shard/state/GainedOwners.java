@@ -14,12 +14,12 @@ import org.rouse.rules.RuleText;
 public final class GainedOwners {
     private GainedOwners() {}
 
-    /** Whether some rule of the new plan is one of the old with its owners written out. */
-    private static boolean between(BuildingPlan old, BuildingPlan plan) {
+    /** As {@link #idsByFormer(BuildingPlan)}, if some rule of the new plan is one of the old with its owners written out. */
+    static Map<Long, Long> idsByFormer(BuildingPlan old, BuildingPlan plan) {
         List<String> ownerless =
                 old.getRulesList().stream().filter(GainedOwners::lacksAnOwner).toList();
         Map<Long, Long> ids = ownerless.isEmpty() ? Map.of() : idsByFormer(plan);
-        return ownerless.stream().map(Hashes::of).anyMatch(ids::containsKey);
+        return ownerless.stream().map(Hashes::of).anyMatch(ids::containsKey) ? ids : Map.of();
     }
 
     /** The ids of the plan's rules that have owners, by the ids that they had without. */
@@ -34,26 +34,6 @@ public final class GainedOwners {
             }
         }
         return ids;
-    }
-
-    /** Moves the marks, rests and moments of such rules to their new ids. */
-    static void carryOver(ShardState state, BuildingPlan old, BuildingPlan plan) {
-        if (!between(old, plan)) {
-            return;
-        }
-        idsByFormer(plan).forEach((former, id) -> {
-            if (state.marks.containsKey(former)) {
-                state.marks.put(
-                        id, state.marks.get(former).toBuilder().setRule(id).build());
-            }
-            if (state.moments.containsKey(former)) {
-                state.moments.put(
-                        id, state.moments.get(former).toBuilder().setRule(id).build());
-            }
-            if (state.rests.containsKey(former)) {
-                state.rests.put(id, state.rests.get(former));
-            }
-        });
     }
 
     /** It errs towards yes, and only saves parsing. */

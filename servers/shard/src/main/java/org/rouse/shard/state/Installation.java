@@ -9,7 +9,6 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Inheritance;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.rules.Names;
-import org.rouse.rules.Resets;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Tuple;
@@ -23,11 +22,12 @@ final class Installation {
                 Inheritances.of(plan.source(), state.plan.source().getVersion());
         Map<String, List<Entry>> inherited = Inheritances.tuples(state, inheritance, plan);
         AlarmRenames.carryOut(state, plan, inheritance);
-        Inheritances.moveRules(state, inheritance, plan);
+        state.rules.followPlan(state.plan, plan, inheritance, state.factVersion);
+        Inheritances.renameSafetyRules(state, inheritance);
         Map<String, IndexedBag> followed = new HashMap<>();
         if (state.factVersion >= 3) {
             state.highest = UnitCounters.highest(state);
-            GainedOwners.carryOver(state, state.plan.source(), plan.source());
+
             state.plan.exported().forEach(bag -> followed.put(bag, state.shardBags.bag(bag)));
         }
         Plan old = Renames.carryOut(state, state.plan, plan, renamesHealth);
@@ -45,17 +45,6 @@ final class Installation {
                         : !plan.imports(bag));
         List.of(Names.CLOCK, Names.ALARMS, plan.health())
                 .forEach(bag -> state.shardBags.bags.putIfAbsent(bag, new IndexedBag()));
-        state.rests.keySet().retainAll(plan.rules().keySet());
-        state.arrivedRules.retainAll(plan.rules().keySet());
-        state.moments.keySet().retainAll(plan.rules().keySet());
-        state.cascades.keySet().retainAll(plan.rules().keySet());
-        state.heldUp
-                .values()
-                .removeIf(held -> !plan.rules().containsKey(held.getRule())
-                        && !(state.factVersion >= Resets.CLUSTER_VERSION
-                                && Lists.any(held.getSupersededList(), SupersededTuples::isOfEvents)));
-        state.pasts.keepOnly(plan.rules().keySet());
-        state.marks.keySet().retainAll(plan.rules().keySet());
         for (StoreBagSpec bag : plan.source().getBagsList()) {
             if (state.shardBags.bag(bag.getName()) == null || inherited.containsKey(bag.getName())) {
                 state.shardBags.reset(bag.getName().intern());

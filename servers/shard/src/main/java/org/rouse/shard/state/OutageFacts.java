@@ -21,26 +21,15 @@ final class OutageFacts {
             return;
         }
         StageTimings.noteOutage(state);
-        tellRules(state);
+        Age missed = tookOver.hasOutageByDateUs() ? Age.exactly(tookOver.getOutageByDateUs()) : Age.UNKNOWN;
+        state.rules.changeAll(
+                rule -> rule.noteOutage(state.factVersion >= 5 ? missed.leastUs() : 0, state.factVersion));
         if (state.factVersion >= 5) {
-            Age missed = tookOver.hasOutageByDateUs() ? Age.exactly(tookOver.getOutageByDateUs()) : Age.UNKNOWN;
             DeviceFacts.ageEvents(state, missed);
             SafetyCommands.noteOutage(state, missed);
             state.excursions.noteOutage(missed);
             state.shelvedAlarms.noteOutage(missed);
             state.outages.add(tookOver);
         }
-    }
-
-    private static void tellRules(ShardState state) {
-        state.heldUp.replaceAll((rule, held) -> BuildingImages.shifted(held, 0));
-        if (state.factVersion >= 4) {
-            state.pasts.noteOutage();
-        } else {
-            state.pasts.forgetAll();
-        }
-        state.marks.replaceAll((rule, mark) -> mark.getBeganWallUs() == 0
-                ? mark.toBuilder().clearFiredSteadyUs().build()
-                : mark.toBuilder().clearFiredSteadyUs().setCrossedOutage(true).build());
     }
 }

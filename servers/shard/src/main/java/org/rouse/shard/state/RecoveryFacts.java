@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.BuildingPlan;
@@ -17,7 +16,6 @@ import org.rouse.rules.Names;
 import org.rouse.shard.proto.Fitted;
 import org.rouse.shard.proto.HeardInPause;
 import org.rouse.shard.proto.Holding;
-import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Mending;
 
 /** Applies an operator's orders. */
@@ -85,7 +83,7 @@ final class RecoveryFacts {
                 fence(state, device, epoch.leastIncarnation());
             }
             if (state.factVersion >= 3) {
-                restartTimers(state, mending.getSteadyUs());
+                state.rules.changeAll(rule -> rule.resume(mending.getSteadyUs(), state.factVersion));
             }
         }
         if (mending.getLiftsAlarmIds()) {
@@ -163,20 +161,6 @@ final class RecoveryFacts {
                                                 == hold.getEntry().getId()));
     }
 
-    /** No rule has followed its bags during the pause, so a match may have ended and begun again unseen. */
-    private static void restartTimers(ShardState state, long steadyUs) {
-        state.marks.replaceAll((rule, mark) -> mark.getFired()
-                ? mark.toBuilder().clearFiredSteadyUs().build()
-                : state.factVersion >= 4
-                        ? mark.toBuilder().setSinceSteadyUs(steadyUs).build()
-                        : mark.toBuilder()
-                                .setSinceSteadyUs(steadyUs)
-                                .setBeganSteadyUs(steadyUs)
-                                .clearBeganWallUs()
-                                .clearCrossedOutage()
-                                .build());
-    }
-
     private static void begin(ShardState state, Epoch epoch) {
         state.devices.values().forEach(device -> {
             device.nextNumber = Math.max(device.nextNumber, epoch.leastPartNumber());
@@ -241,34 +225,10 @@ final class RecoveryFacts {
         image.getOversight().getDisabledList().forEach(order -> state.notes.restore(order, steadyUs));
         AlarmBackups.restore(state, image.getOversight(), steadyUs);
         ClockFacts.restore(state, image.getOversight().getShownMinute());
-        // A rest that the shard has of its own follows a firing that the plant has seen.
-        image.getOversight().getRestingList().stream()
-                .filter(rest -> state.plan.rules().containsKey(rest.getRule()))
-                .forEach(rest -> state.rests.putIfAbsent(rest.getRule(), steadyUs - rest.getForUs()));
         Pause pause = state.epoch.pause();
         stages.restore(state, steadyUs, pause == null ? 0 : pause.getSinceWallUs());
         state.parcels.setReceipts(image.getReceiptsList());
-        state.marks.clear();
-        state.heldUp.clear();
-        image.getOversight().getHeldUpList().stream()
-                .filter(held -> state.plan.rules().containsKey(held.getRule()))
-                .forEach(held -> state.heldUp.put(held.getRule(), BuildingImages.shifted(held, steadyUs)));
-        state.pasts.forgetAll();
-        Map<Long, Long> newIds = state.factVersion >= 3 ? GainedOwners.idsByFormer(state.plan.source()) : Map.of();
-        for (BuildingImage.Fired fired : image.getFiredList()) {
-            long rule = newIds.getOrDefault(fired.getRule(), fired.getRule());
-            if (state.plan.rules().containsKey(rule)) {
-                state.mark(Mark.newBuilder()
-                        .setRule(rule)
-                        .setMatching(true)
-                        .setSinceSteadyUs(steadyUs)
-                        .setFired(true)
-                        .setSignature(fired.getSignature())
-                        .addAllOthers(fired.getOthersList())
-                        .setHandedOver(fired.getHandedOver())
-                        .build());
-            }
-        }
+        state.rules.restore(image, state.plan, steadyUs, state.factVersion);
     }
 
     private static void load(ShardState state, String name, BuildingImage.Device image, long steadyUs) {

@@ -60,7 +60,6 @@ final class SafetyCommands {
         state.devices
                 .values()
                 .forEach(device -> device.safetyCommands = shifted(device.safetyCommands, -missed.leastUs()));
-        state.heldUp.replaceAll((rule, held) -> BuildingImages.shifted(held, -missed.leastUs()));
     }
 
     static List<SafetyCommand> shifted(List<SafetyCommand> commands, long byUs) {

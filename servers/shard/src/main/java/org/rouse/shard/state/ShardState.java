@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,13 +16,10 @@ import org.rouse.messages.proto.HeldUp;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.shard.proto.Begun;
-import org.rouse.shard.proto.Cascade;
 import org.rouse.shard.proto.Counters;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.Fact;
-import org.rouse.shard.proto.Mark;
-import org.rouse.shard.proto.Moment;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Served;
 
@@ -32,14 +28,11 @@ import org.rouse.shard.proto.Served;
  * it has proposed, and schedules against that.
  */
 public final class ShardState {
-    /** A rest whose start the log has yet to be told: a decision may commit long after it was proposed. */
-    public static final long UNDATED = Long.MAX_VALUE;
-
     Plan plan = new Plan(BuildingPlan.getDefaultInstance());
     final ShardBags shardBags = new ShardBags();
     final BagMap<DeviceState> devices = new BagMap<>();
     final Map<String, Served> cells = new LinkedHashMap<>();
-    final Map<Long, Mark> marks = new LinkedHashMap<>();
+    final RuleStates rules = new RuleStates();
     final Map<TxnId, Begun> undecided = new LinkedHashMap<>();
     final Map<TxnId, Prepared> prepared = new LinkedHashMap<>();
     final Map<TxnId, List<Delivery>> deliveries = new LinkedHashMap<>();
@@ -47,18 +40,10 @@ public final class ShardState {
     final Map<TxnId, Set<String>> pending = new LinkedHashMap<>();
 
     final Map<String, Long> followed = new LinkedHashMap<>();
-    /** When each rule with {@code at most every} last committed, on the steady clock. */
-    final Map<Long, Long> rests = new LinkedHashMap<>();
-
-    final Set<Long> arrivedRules = new LinkedHashSet<>();
-    final Map<Long, Moment> moments = new LinkedHashMap<>();
-    final Map<Long, Cascade> cascades = new LinkedHashMap<>();
-    final Map<Long, HeldUp> heldUp = new LinkedHashMap<>();
-
     final FollowedBags copies = new FollowedBags(this);
     final FedLags lags = new FedLags();
     final HeardBags heard = new HeardBags(this);
-    final RulePasts pasts = new RulePasts();
+
     final TakenAbroad takenAbroad = new TakenAbroad();
     final SpreadCommits spread = new SpreadCommits(this);
     final RaisedAlarms alarms = new RaisedAlarms();
@@ -121,7 +106,7 @@ public final class ShardState {
             }
             case EXPIRED -> DeviceFacts.expire(this, fact.getExpired());
             case TICKED -> ClockFacts.tick(this, fact.getTicked());
-            case MOMENT -> ClockFacts.note(this, fact.getMoment());
+            case MOMENT -> rules.note(fact.getMoment());
             case QUIET ->
                 device(fact.getQuiet().getDevice()).quietSinceUs =
                         fact.getQuiet().getSinceSteadyUs();
@@ -132,22 +117,15 @@ public final class ShardState {
             case BOOKED ->
                 device(fact.getBooked().getDevice()).booked =
                         fact.getBooked().toBuilder().clearDevice().build();
-            case CASCADED -> cascades.put(fact.getCascaded().getRule(), fact.getCascaded());
+            case CASCADED -> rules.note(fact.getCascaded());
             case COMPARED ->
                 device(fact.getCompared().getDevice()).mayDiffer =
                         !fact.getCompared().getAgrees();
             case RECALLED -> DeviceFacts.recall(this, fact.getRecalled());
-            case LOOKED_BACK -> pasts.extend(fact.getLookedBack());
-            case HELD_UP ->
-                heldUp.compute(
-                        fact.getHeldUp().getRule(),
-                        (rule, last) -> fact.getHeldUp().hasSinceSteadyUs()
-                                        || !fact.getHeldUp().getWhy().isEmpty()
-                                ? fact.getHeldUp()
-                                : null);
-            case MARKED -> mark(fact.getMarked());
-            case RESTED ->
-                rests.replace(fact.getRested().getRule(), fact.getRested().getSinceSteadyUs());
+            case LOOKED_BACK -> rules.note(fact.getLookedBack());
+            case HELD_UP -> rules.note(fact.getHeldUp());
+            case MARKED -> rules.note(fact.getMarked());
+            case RESTED -> rules.note(fact.getRested());
             case BEGUN -> undecided.put(fact.getBegun().getAttempt().getTxn(), fact.getBegun());
             case NUMBERED -> DeviceFacts.number(this, fact.getNumbered());
             case PREPARED -> prepared.put(fact.getPrepared().getTxn(), fact.getPrepared());
@@ -258,33 +236,13 @@ public final class ShardState {
         return cells.get(cell);
     }
 
-    public @Nullable Mark mark(long rule) {
-        return marks.get(rule);
+    /** Do not keep it across a fact. */
+    public RuleState rule(long id) {
+        return rules.of(id);
     }
 
     public Collection<HeldUp> heldUp() {
-        return Collections.unmodifiableCollection(heldUp.values());
-    }
-
-    public @Nullable HeldUp heldUp(long rule) {
-        return heldUp.isEmpty() ? null : heldUp.get(rule);
-    }
-
-    public @Nullable Long restingSinceUs(long rule) {
-        return rests.get(rule);
-    }
-
-    public @Nullable Cascade lastCascade(long rule) {
-        return cascades.get(rule);
-    }
-
-    public @Nullable Moment lastMoment(long rule) {
-        return moments.get(rule);
-    }
-
-    /** Whether it is a {@code safety} rule that has not fired since it came from another home, which may have gone on running it. */
-    public boolean hasJustArrived(long rule) {
-        return arrivedRules.contains(rule);
+        return rules.heldUp();
     }
 
     public FollowedBags copies() {
@@ -302,10 +260,6 @@ public final class ShardState {
 
     public HeardBags heard() {
         return heard;
-    }
-
-    public RulePasts pasts() {
-        return pasts;
     }
 
     public TakenAbroad takenAbroad() {
@@ -392,14 +346,6 @@ public final class ShardState {
         DeviceState device = devices.get(bag);
         if (device != null) {
             device.expiries.remove(id);
-        }
-    }
-
-    void mark(Mark mark) {
-        if (mark.getMatching()) {
-            marks.put(mark.getRule(), mark);
-        } else {
-            marks.remove(mark.getRule());
         }
     }
 

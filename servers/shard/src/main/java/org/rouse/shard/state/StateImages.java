@@ -28,12 +28,7 @@ public final class StateImages {
     static StateImage smallParts(ShardState state) {
         StateImage.Builder image = StateImage.newBuilder()
                 .addAllCells(state.cells.values())
-                .addAllMarks(state.marks.values())
-                .addAllMoments(state.moments.values())
-                .addAllArrivedRules(state.arrivedRules)
                 .addAllLags(state.lags.all())
-                .addAllCascades(state.cascades.values())
-                .addAllHeldUp(state.heldUp.values())
                 .addAllUndecided(state.undecided.values())
                 .addAllPrepared(state.prepared.values())
                 .addAllStaged(state.staged.all())
@@ -42,8 +37,7 @@ public final class StateImages {
                 .setCommitted(state.committed)
                 .setAborted(state.aborted);
         state.deliveries.values().forEach(image::addAllDeliveries);
-        state.rests.forEach(
-                (rule, sinceUs) -> image.addRestsBuilder().setRule(rule).setSinceSteadyUs(sinceUs));
+        state.rules.all().forEach(rule -> rule.writeTo(image));
         image.setEpoch(state.epoch.number()).setTermOffset(state.epoch.termOffset());
         if (state.epoch.pause() != null) {
             image.setPause(state.epoch.pause());
@@ -55,7 +49,7 @@ public final class StateImages {
         image.addAllUntoldGaps(state.shardBags.untoldGaps);
         state.takenAbroad.writeTo(image);
         state.copies.writeTo(image);
-        state.pasts.writeTo(image);
+
         state.spread.writeTo(image);
         state.alarms.writeTo(image);
         state.conditions.writeTo(image);
@@ -85,17 +79,12 @@ public final class StateImages {
             state.shardBags.bags.put(entries.getName().intern(), bag);
         }
         image.getCellsList().forEach(served -> state.cells.put(served.getCell(), served));
-        image.getMarksList().forEach(state::mark);
-        state.arrivedRules.addAll(image.getArrivedRulesList());
-        image.getHeldUpList().forEach(held -> state.heldUp.put(held.getRule(), held));
-        image.getMomentsList().forEach(moment -> state.moments.put(moment.getRule(), moment));
-        image.getCascadesList().forEach(cascade -> state.cascades.put(cascade.getRule(), cascade));
-        image.getRestsList().forEach(rest -> state.rests.put(rest.getRule(), rest.getSinceSteadyUs()));
+        state.rules.readFrom(image);
         state.epoch = new Epoch(image.getEpoch(), image.getTermOffset(), image.hasPause() ? image.getPause() : null);
         state.takenAbroad.readFrom(image);
         state.copies.readFrom(image);
         state.lags.readFrom(image);
-        state.pasts.readFrom(image);
+
         state.spread.readFrom(image);
         state.alarms.readFrom(image);
         state.conditions.readFrom(image);

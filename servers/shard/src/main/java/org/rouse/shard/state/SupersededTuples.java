@@ -14,9 +14,9 @@ public record SupersededTuples(List<HeldUp.Queue> queues) {
 
     /** The rule's own, and the events of any rule, so that no edit brings those back. */
     public static SupersededTuples of(ShardState state, long rule) {
-        return state.heldUp.isEmpty()
+        return state.heldUp().isEmpty()
                 ? NONE
-                : new SupersededTuples(state.heldUp.values().stream()
+                : new SupersededTuples(state.heldUp().stream()
                         .flatMap(held -> held.getSupersededList().stream()
                                 .filter(queue -> held.getRule() == rule || isOfEvents(queue)))
                         .toList());

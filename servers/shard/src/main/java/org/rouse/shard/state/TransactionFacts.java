@@ -103,16 +103,7 @@ final class TransactionFacts {
             state.spread.decided(txn, decided.getSpread());
             state.takenAbroad.note(decided.getDecision(), state);
             state.alarms.raise(decided, state.plan, state.factVersion, listener);
-            if (decided.hasRests()) {
-                state.rests.put(decided.getRests(), ShardState.UNDATED);
-            }
-            if (decided.hasMoment()) {
-                ClockFacts.committed(state, decided.getMoment());
-            }
-            if (decided.hasMark()) {
-                state.mark(decided.getMark());
-                state.arrivedRules.remove(decided.getMark().getRule());
-            }
+            state.rules.committed(decided, state);
             if (decided.getDeliveriesCount() > 0) {
                 state.deliveries.put(txn, decided.getDeliveriesList());
             }

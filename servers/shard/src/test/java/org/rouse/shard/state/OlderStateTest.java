@@ -2,6 +2,7 @@ package org.rouse.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.BuildingPlan;
@@ -36,10 +37,10 @@ class OlderStateTest {
                                 .setFired(true)),
                 1);
         install(2, OWNED, 3);
-        assertThat(state.marks).containsOnlyKeys(Hashes.of(OWNED));
+        assertThat(marked()).containsExactly(Hashes.of(OWNED));
 
         install(3, rule(" as frost"), 3);
-        assertThat(state.marks).isEmpty();
+        assertThat(marked()).isEmpty();
     }
 
     @Test
@@ -58,7 +59,7 @@ class OlderStateTest {
                                 Mending.newBuilder().setOrder(Mend.newBuilder().setLoad(image))),
                 3);
 
-        assertThat(state.marks).containsOnlyKeys(Hashes.of(OWNED));
+        assertThat(marked()).containsExactly(Hashes.of(OWNED));
     }
 
     @Test
@@ -68,6 +69,13 @@ class OlderStateTest {
         apply(Fact.newBuilder().setJoined(Joined.newBuilder().setDevice("b/fan")), 3);
 
         assertThat(state.shardBags.entries("b/fan")).isEmpty();
+    }
+
+    private List<Long> marked() {
+        return state.rules.all().stream()
+                .filter(rule -> rule.mark != null)
+                .map(rule -> rule.id)
+                .toList();
     }
 
     private static String rule(String owner) {

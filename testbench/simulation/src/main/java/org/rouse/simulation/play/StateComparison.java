@@ -14,8 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.rouse.shard.state.LoggedPast;
 import org.rouse.shard.state.Plan;
-import org.rouse.shard.state.RulePasts;
 import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.IndexedBag;
 
@@ -84,8 +84,8 @@ final class StateComparison {
         if (one instanceof IndexedBag bag && other instanceof IndexedBag otherBag) {
             return between(bag.copyOfEntries(), otherBag.copyOfEntries());
         }
-        if (one instanceof RulePasts pasts && other instanceof RulePasts otherPasts) {
-            return between(pasts.all(), otherPasts.all());
+        if (one instanceof LoggedPast past && other instanceof LoggedPast otherPast) {
+            return between(past.whole(), otherPast.whole());
         }
         if (one instanceof Object[] items && other instanceof Object[] others) {
             return betweenSequences(Arrays.asList(items), Arrays.asList(others));
