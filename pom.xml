@@ -17,6 +17,7 @@
     <module>plumbing/messages</module>
     <module>radio/wire</module>
     <module>radio/device</module>
+    <module>radio/chip</module>
     <module>radio/gateway</module>
     <module>radio/tether</module>
     <module>equipment/proxy</module>
@@ -51,6 +52,8 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- The translator mends this version's defects by editing its output. See docs/how-it-works/chip.md before changing it. -->
+    <teavm.version>0.16.0</teavm.version>
     <!-- A module whose tests use no real time, port or system stream sets this, and runs one test on each core. -->
     <tests.concurrent>false</tests.concurrent>
   </properties>
@@ -449,6 +452,14 @@
       <id>planted-bugs</id>
       <modules>
         <module>checks/planted-bugs</module>
+      </modules>
+    </profile>
+    <profile>
+      <!-- Builds the translator, which radio/chip/build turns on. It is off because it fetches 29 MB of compiler that only the
+           chip's image needs. See journal/chip-image.md. -->
+      <id>chip</id>
+      <modules>
+        <module>tools/translator</module>
       </modules>
     </profile>
     <profile>

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.cli.nodes.ProtocolOption;
 import org.rouse.cli.terminal.Terminal;
 import org.rouse.simulation.Simulation;
+import org.rouse.simulation.Traces;
 import org.rouse.simulation.play.Progress;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +32,12 @@ public final class SimCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "N", description = "In place of the scenario's. One seed gives one record.")
     private @Nullable Long seed;
 
+    // Gives what 'rouse conform' replays. It is off because traces are large, and kept in memory until the run ends.
+    // Turn it on
+    // to check a port of the firmware. See journal/chip-image.md.
+    @Option(names = "--traces", paramLabel = "DIR", description = "Record each device's trace here.")
+    private @Nullable Path traces;
+
     @Mixin
     private ProtocolOption protocol;
 
@@ -43,7 +50,9 @@ public final class SimCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         OptionalLong given = seed == null ? OptionalLong.empty() : OptionalLong.of(seed);
-        return VerifyCommand.verdict(output, Simulation.run(scenario, out, given, protocol.protocol(), this::show));
+        return VerifyCommand.verdict(
+                output,
+                Traces.record(traces, () -> Simulation.run(scenario, out, given, protocol.protocol(), this::show)));
     }
 
     /** Paced by the real clock, since the virtual one may run a thousand times as fast. */

@@ -6,6 +6,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Terminal;
+import org.rouse.simulation.Traces;
 import org.rouse.simulation.soak.Soak;
 import org.rouse.simulation.soak.Sweep;
 import org.rouse.simulation.wired.ValveSoak;
@@ -72,6 +73,15 @@ public final class SoakCommand implements Callable<Integer> {
             description =
                     "Play loops, stages, holds, interlocks, settings and safety commands on a few shared outputs.")
     private boolean plant;
+
+    // Gives what 'rouse conform' replays. It is off because traces are large, and kept in memory until the run ends.
+    // Turn it on
+    // to check a port of the firmware. See journal/chip-image.md.
+    @Option(
+            names = "--traces",
+            paramLabel = "DIR",
+            description = "Record each device's trace here, in a folder for each seed.")
+    private @Nullable Path traces;
 
     @Mixin
     private Terminal output;
@@ -147,6 +157,10 @@ public final class SoakCommand implements Callable<Integer> {
     }
 
     private Soak.Verdict play(long seed, @Nullable Path folder) {
+        return Traces.record(traces == null ? null : traces.resolve("seed-" + seed), () -> simulate(seed, folder));
+    }
+
+    private Soak.Verdict simulate(long seed, @Nullable Path folder) {
         if (plant) {
             return Soak.runPlant(seed, folder);
         }

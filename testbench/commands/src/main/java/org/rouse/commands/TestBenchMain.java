@@ -22,6 +22,8 @@ public final class TestBenchMain {
         commands.put("test", TestCommand.class);
         commands.put("replay", ReplayCommand.class);
         commands.put("devices", DevicesCommand.class);
+        commands.put("chips", ChipsCommand.class);
+        commands.put("conform", ConformCommand.class);
         commands.put("generate", GenerateCommand.class);
         commands.put("run", RunCommand.class);
         commands.put("host", HostCommand.class);

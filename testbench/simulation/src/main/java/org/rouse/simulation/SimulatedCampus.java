@@ -28,7 +28,6 @@ import org.rouse.gateway.scheduler.Tuning;
 import org.rouse.gateway.shards.Session;
 import org.rouse.hardware.Bench;
 import org.rouse.hardware.DeviceSetup;
-import org.rouse.hardware.FirmwareImage;
 import org.rouse.hardware.Flash;
 import org.rouse.hardware.LockObserver;
 import org.rouse.hardware.MemoryFlash;
@@ -123,7 +122,7 @@ public final class SimulatedCampus implements Cluster {
 
     private void buildCells(SplittableRandom random, Recorder recorder, LockObserver locks, LongFunction<Flash> flash) {
         DeviceSetup.byCell(scenario, this::secret).forEach((name, setups) -> {
-            Bench bench = new Bench(FirmwareImage.ROUSE, flash, random.split(), recorder, locks);
+            Bench bench = new Bench(Traces.firmware(), flash, random.split(), recorder, locks);
             cells.put(
                     name,
                     new SimulatedCell(

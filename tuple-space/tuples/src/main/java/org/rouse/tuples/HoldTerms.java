@@ -56,7 +56,7 @@ public final class HoldTerms {
         CRC32 crc = new CRC32();
         ids.sorted()
                 .forEach(id ->
-                        crc.update(ByteBuffer.allocate(Long.BYTES).putLong(id).flip()));
+                        crc.update(ByteBuffer.allocate(Long.BYTES).putLong(id).array()));
         return crc.getValue() + 1;
     }
 

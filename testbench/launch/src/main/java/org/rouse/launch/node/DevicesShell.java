@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.rouse.hardware.Antenna;
 import org.rouse.hardware.Bench;
 import org.rouse.hardware.DeviceRack;
 import org.rouse.hardware.DeviceSetup;
@@ -25,6 +26,7 @@ import org.rouse.hardware.FlashFile;
 import org.rouse.hardware.FrameFormat;
 import org.rouse.hardware.LockObserver;
 import org.rouse.hardware.SimulatedCell;
+import org.rouse.hardware.Station;
 import org.rouse.hardware.datagram.CellHub;
 import org.rouse.hardware.datagram.RemoteDevice;
 import org.rouse.network.UdpPort;
@@ -39,6 +41,7 @@ import org.rouse.scenario.Stimulus;
 import org.rouse.site.SiteDevice;
 import org.rouse.site.SiteGateway;
 import org.rouse.wire.CellSecret;
+import org.rouse.wire.HardwareId;
 
 /** Simulated devices on one real loop, with their flash in files. Its methods may be called from any thread. */
 public final class DevicesShell {
@@ -146,6 +149,16 @@ public final class DevicesShell {
             }
         });
         return shell;
+    }
+
+    /** Gives a device that was left to run elsewhere its place in the air, without a socket. It waits for the loop. */
+    public Antenna admit(SiteDevice device, long hardwareId, Station station) {
+        SimulatedCell cell = Objects.requireNonNull(cells.get(device.cell()));
+        return CompletableFuture.supplyAsync(
+                        () -> cell.admit(HardwareId.of(device.name()), hardwareId, station)
+                                .orElseThrow(),
+                        loop::execute)
+                .join();
     }
 
     public int deviceCount() {

@@ -1,0 +1,5 @@
+/** Translates the firmware's classes to C, with TeaVM. */
+@NullMarked
+package org.rouse.translator;
+
+import org.jspecify.annotations.NullMarked;
