@@ -22,6 +22,8 @@ public final class RemoteRadio implements GatewayRadio {
     private final Loop loop;
     private final CellLink link;
     private @Nullable Listener listener;
+    private @Nullable Runnable pinger;
+    private boolean pingedSinceGreeting;
     private boolean driverDatesFrames;
     private int unanswered;
     private int payloadLimitBytes = Frame.LEAST_PAYLOAD_LIMIT_BYTES;
@@ -51,9 +53,24 @@ public final class RemoteRadio implements GatewayRadio {
         listener = newListener;
     }
 
-    /** A driver that dates no frames knows only the plain greeting. One that has gone may come back as such a driver. */
+    /** A ping is a greeting. It stands in for the next regular one, whose answer could not be told from its own. */
+    @Override
+    public void ping(Runnable answered) {
+        pinger = answered;
+        pingedSinceGreeting = true;
+        attach();
+    }
+
     private void greet() {
         unanswered += isPresent() ? 1 : 0;
+        if (!pingedSinceGreeting) {
+            attach();
+        }
+        pingedSinceGreeting = false;
+    }
+
+    /** A driver that dates no frames knows only the plain greeting. One that has gone may come back as such a driver. */
+    private void attach() {
         driverDatesFrames &= isPresent();
         if (!driverDatesFrames) {
             link.send(new Datagram.Attach(Datagram.UNDATED));
@@ -88,6 +105,11 @@ public final class RemoteRadio implements GatewayRadio {
             }
         } else if (body instanceof Datagram.Attached attached) {
             payloadLimitBytes = attached.payloadLimitBytes();
+            Runnable answered = pinger;
+            pinger = null;
+            if (answered != null) {
+                answered.run();
+            }
         } else if (body instanceof Datagram.Sent sent && sent.isCall()) {
             listener.callSent(sent.ticket(), sent.left(), sent.tookUs());
         } else if (body instanceof Datagram.Sent sent) {

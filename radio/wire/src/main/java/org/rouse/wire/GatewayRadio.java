@@ -15,6 +15,12 @@ public interface GatewayRadio {
         return true;
     }
 
+    /**
+     * Asks for an answer over the link to the radio, and takes no airtime. The answer may be lost, and a newer ping replaces an older.
+     * A radio in the gateway's own process has no such link, and need not answer.
+     */
+    default void ping(Runnable answered) {}
+
     /** In place of any earlier listener. */
     void listen(Listener listener);
 

@@ -17,9 +17,16 @@ final class CellRows {
                     share.getName(), share, (one, other) -> (one.getGateway().isEmpty() ? one : other)
                             .toBuilder()
                                     .setChannelUse(Math.max(one.getChannelUse(), other.getChannelUse()))
+                                    .setDelayMs(Math.max(one.getDelayMs(), other.getDelayMs()))
+                                    .mergeFrom(spareOf(one.hasSpare() ? one : other))
                                     .setDevices(one.getDevices() + other.getDevices())
                                     .build());
         }
         return List.copyOf(cells.values());
+    }
+
+    /** Only the cell's keeper knows. */
+    private static CellRow spareOf(CellRow row) {
+        return row.hasSpare() ? CellRow.newBuilder().setSpare(row.getSpare()).build() : CellRow.getDefaultInstance();
     }
 }

@@ -100,6 +100,12 @@ final class ClusterMetrics {
         List<CellRow> cells = CellRows.merged(shares);
         page.family("rouse_cell_served", "gauge", "Whether a gateway serves the cell");
         cells.forEach(cell -> page.sample(cell.getGateway().isEmpty() ? 0 : 1, "cell", cell.getName()));
+        page.family("rouse_cell_spare_gateway", "gauge", "Whether its other gateway could take over and serve well");
+        cells.stream()
+                .filter(CellRow::hasSpare)
+                .forEach(cell -> page.sample(cell.getSpare() ? 1 : 0, "cell", cell.getName()));
+        page.family("rouse_cell_gateway_delay_seconds", "gauge", "What the gateway that serves it adds to a firing");
+        cells.forEach(cell -> page.sample(cell.getDelayMs() / 1e3, "cell", cell.getName()));
         page.family(
                 "rouse_cell_channel_use_ratio",
                 "gauge",

@@ -8,7 +8,7 @@ import java.util.List;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.messages.proto.ValueData;
 
-/** Writes the rows of inspection.proto, whose fields are named for the API. An empty text, and a time of zero, is null. */
+/** Writes the rows of inspection.proto, whose fields are named for the API. An empty text, a time of zero and a flag that is unset are null. */
 final class RowWriter {
     private RowWriter() {}
 
@@ -16,7 +16,8 @@ final class RowWriter {
         for (FieldDescriptor field : row.getDescriptorForType().getFields()) {
             json.writeFieldName(field.getName());
             Object value = row.getField(field);
-            if (value.equals("") || (field.getName().endsWith("_us") && value.equals(0L))) {
+            boolean isUnset = value instanceof Boolean && field.hasPresence() && !row.hasField(field);
+            if (isUnset || value.equals("") || (field.getName().endsWith("_us") && value.equals(0L))) {
                 json.writeNull();
             } else {
                 value(json, value);

@@ -1023,6 +1023,8 @@ components:
         gateway: {type: string, nullable: true, description: The one that serves it.}
         channel_use: {type: number, description: "From 0 to 1, over the last ten seconds or so."}
         devices: {type: integer}
+        spare: {type: boolean, nullable: true, description: Whether its other gateway could take over and serve well. Null if it has no backup.}
+        delay_ms: {type: integer, description: What the gateway that serves it adds to a firing.}
     Actions:
       type: object
       properties:

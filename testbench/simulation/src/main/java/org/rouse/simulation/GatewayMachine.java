@@ -28,6 +28,8 @@ final class GatewayMachine extends SimulatedNode {
     private final List<SimulatedCell.Port> ports = new ArrayList<>();
 
     private final Set<String> deadRadios = new HashSet<>();
+    private BooleanSupplier losesDatagram = () -> false;
+    private long radioRoundTripUs = RADIO_ROUND_TRIP_US;
     private byte[] marks = {};
     private byte[] directory = {};
     private byte[] work = {};
@@ -71,13 +73,42 @@ final class GatewayMachine extends SimulatedNode {
         }
     }
 
+    /** From now on the link to each of its radios takes that much longer, and loses the datagrams that the supplier says. */
+    void degradeRadioLink(long slowerUs, BooleanSupplier loses) {
+        radioRoundTripUs = RADIO_ROUND_TRIP_US + slowerUs;
+        losesDatagram = loses;
+    }
+
     @Override
     void crashed() {
         ports.forEach(SimulatedCell.Port::detach);
         ports.clear();
     }
 
-    private record Radio(GatewayRadio port, SimulatedProcess process, BooleanSupplier works) implements GatewayRadio {
+    private final class Radio implements GatewayRadio {
+        private final GatewayRadio port;
+        private final SimulatedProcess process;
+        private final BooleanSupplier works;
+
+        Radio(GatewayRadio port, SimulatedProcess process, BooleanSupplier works) {
+            this.port = port;
+            this.process = process;
+            this.works = works;
+        }
+
+        private void report(Runnable datagram) {
+            if (!losesDatagram.getAsBoolean()) {
+                process.after(radioRoundTripUs, datagram);
+            }
+        }
+
+        @Override
+        public void ping(Runnable answered) {
+            if (!losesDatagram.getAsBoolean()) {
+                report(answered);
+            }
+        }
+
         @Override
         public int payloadLimitBytes() {
             return port.payloadLimitBytes();
@@ -89,32 +120,32 @@ final class GatewayMachine extends SimulatedNode {
                 @Override
                 public void received(Frame frame, int hops) {
                     if (works.getAsBoolean()) {
-                        process.after(RADIO_ROUND_TRIP_US, () -> listener.received(frame, hops));
+                        report(() -> listener.received(frame, hops));
                     }
                 }
 
                 @Override
                 public void frameSent(long ticket, boolean left, long tookUs) {
-                    process.after(RADIO_ROUND_TRIP_US, () -> listener.frameSent(ticket, left, tookUs));
+                    report(() -> listener.frameSent(ticket, left, tookUs));
                 }
 
                 @Override
                 public void callSent(long ticket, boolean left, long tookUs) {
-                    process.after(RADIO_ROUND_TRIP_US, () -> listener.callSent(ticket, left, tookUs));
+                    report(() -> listener.callSent(ticket, left, tookUs));
                 }
             });
         }
 
         @Override
         public void send(long ticket, Frame frame, List<Long> hardwareIds) {
-            if (works.getAsBoolean()) {
+            if (works.getAsBoolean() && !losesDatagram.getAsBoolean()) {
                 port.send(ticket, frame, hardwareIds);
             }
         }
 
         @Override
         public void wake(long ticket, List<WakeAddress> addresses) {
-            if (works.getAsBoolean()) {
+            if (works.getAsBoolean() && !losesDatagram.getAsBoolean()) {
                 port.wake(ticket, addresses);
             }
         }

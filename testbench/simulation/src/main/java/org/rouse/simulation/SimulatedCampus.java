@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -292,6 +293,16 @@ public final class SimulatedCampus implements Cluster {
     public void setRadioDead(String gateway, String cell, boolean dead) {
         note(FaultLine.Target.GATEWAY, cell, "jam", dead);
         named(gateways, gateway).setRadioDead(cell, dead);
+    }
+
+    /** Slows the link between a gateway and its radios, and loses the datagrams that the supplier says. It is not recorded. */
+    public void degradeRadioLink(String gateway, long slowerUs, BooleanSupplier loses) {
+        named(gateways, gateway).degradeRadioLink(slowerUs, loses);
+    }
+
+    /** Stops or continues a node's process. It is not recorded. */
+    public void freeze(String node, boolean begins) {
+        machine(node).setPaused(begins);
     }
 
     public void jumpWallClock(String coordinator, long byUs) {

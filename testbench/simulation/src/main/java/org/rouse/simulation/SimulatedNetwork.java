@@ -29,6 +29,7 @@ public final class SimulatedNetwork {
     private final Set<String> isolated = new HashSet<>();
     private final Set<Route> cut = new HashSet<>();
     private final Map<String, Long> delaysUs = new HashMap<>();
+    private final Map<String, Long> inboundDelaysUs = new HashMap<>();
     private final Set<String> cutFromGateways = new HashSet<>();
     private final Set<String> linesDown = new HashSet<>();
     private final Wan wan;
@@ -74,6 +75,11 @@ public final class SimulatedNetwork {
     /** From now on all that the node sends takes this much longer. */
     public void delay(String node, long byUs) {
         delaysUs.put(node, byUs);
+    }
+
+    /** From now on all that is sent to the node takes this much longer. */
+    public void delayTo(String node, long byUs) {
+        inboundDelaysUs.put(node, byUs);
     }
 
     /** Loses, or stops losing, what one node sends to another. The other direction stays as it is. */
@@ -186,7 +192,8 @@ public final class SimulatedNetwork {
             long aloneUs = overWireUs(node)
                     + LEAST_LATENCY_US
                     + random.nextLong(jitterUs + 1)
-                    + delaysUs.getOrDefault(name, 0L);
+                    + delaysUs.getOrDefault(name, 0L)
+                    + inboundDelaysUs.getOrDefault(node, 0L);
             lastUs[0] = Math.max(lastUs[0], aloneUs) + bytes / BYTES_PER_US;
             return lastUs[0] - clock.nowUs();
         }

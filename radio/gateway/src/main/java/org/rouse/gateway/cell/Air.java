@@ -13,7 +13,7 @@ import org.rouse.wire.WakeAddress;
 /** A cell's two channels, as a policy uses them. Each frame and call is reported exactly once. */
 public final class Air {
     private static final double USE_MEMORY_US = 5_000_000;
-    private static final long REPORT_LOST_AFTER_US = 400_000;
+    static final long REPORT_LOST_AFTER_US = 400_000;
 
     /** A radio that backs off may give a frame up after a few busy checks, which is no reason to lose it. */
     private static final int TRIES_FOR_THE_CHANNEL = 3;
@@ -30,9 +30,11 @@ public final class Air {
     private final Tickets frames = new Tickets();
     private final Tickets calls = new Tickets();
     private final ProcessorPressure strain;
+    final OwnDelays delays;
     private final RadioWatch ofFrames;
     private final RadioWatch ofCalls;
     private int epoch;
+    private boolean onStandby;
     private long tickets;
 
     private long newestCall;
@@ -57,9 +59,10 @@ public final class Air {
         this.loop = loop;
         this.radio = radio;
         this.link = link;
-        ofFrames = new RadioWatch(loop);
-        ofCalls = new RadioWatch(loop);
+        ofFrames = new RadioWatch(loop, () -> onStandby);
+        ofCalls = new RadioWatch(loop, () -> onStandby);
         strain = new ProcessorPressure(loop);
+        delays = new OwnDelays(loop, radio, strain);
         agedUs = loop.nowUs();
     }
 
@@ -160,6 +163,11 @@ public final class Air {
 
     void setEpoch(int newEpoch) {
         epoch = newEpoch;
+        onStandby = false;
+    }
+
+    void standBy() {
+        onStandby = true;
     }
 
     void frameSent(long ticket, boolean left, long tookUs) {
@@ -208,6 +216,7 @@ public final class Air {
             for (Waiting one : waiting) {
                 if (one.ticket() == ticket) {
                     waiting.remove(one);
+                    delays.exchanged(loop.nowUs() - one.sinceUs() - tookUs);
                     one.then().reported(left, Math.max(0, Math.min(tookUs, loop.nowUs() - one.sinceUs())));
                     return;
                 }
@@ -223,6 +232,7 @@ public final class Air {
 
         private void giveUp() {
             while (!waiting.isEmpty() && loop.nowUs() - waiting.element().sinceUs() >= REPORT_LOST_AFTER_US) {
+                delays.exchanged(REPORT_LOST_AFTER_US);
                 waiting.remove().then().reported(false, REPORT_LOST_AFTER_US);
             }
             watching = false;

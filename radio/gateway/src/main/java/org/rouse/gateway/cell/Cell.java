@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 import org.rouse.gateway.shards.Session;
 import org.rouse.messages.EpochDates;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.GatewayTimes;
 import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.RadioPath;
 import org.rouse.messages.proto.Roster;
@@ -138,7 +139,13 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     }
 
     @Override
-    public void tick() {
+    public GatewayTimes.Builder times() {
+        return air.delays.sums();
+    }
+
+    @Override
+    public void tick(long lateUs) {
+        air.delays.tick(lateUs);
         stalls.tick(loop.nowUs());
         air.strain().measure();
     }
@@ -212,6 +219,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         boolean served = epoch != 0 || peers.stream().anyMatch(peer -> peer.session != null);
         if (session.building().equals(keeper)) {
             epoch = 0;
+            air.standBy();
         }
         if (served) {
             lost(session);

@@ -1,5 +1,6 @@
 package org.rouse.gateway.cell;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
 
@@ -10,8 +11,8 @@ import org.rouse.platform.Loop;
  * working --nothing leaves for some seconds, in many tries--> dead --something leaves--> working
  * </pre>
  *
- * A gateway that has given up its cell has nothing to send, so a dead one is handed its last failure again now and then. Devices
- * ignore what is late.
+ * A gateway that has given up its cell has nothing to send, so its radio is handed its last failure again now and then, as a dead
+ * one is. Devices ignore what is late.
  */
 final class RadioWatch {
     private static final long DEAD_AFTER_US = 3_000_000;
@@ -22,13 +23,15 @@ final class RadioWatch {
     private static final long TRY_AGAIN_US = 2_000_000;
 
     private final Loop loop;
+    private final BooleanSupplier isOnStandby;
     private int failures;
     private long firstUs;
     private long lastUs;
     private boolean dead;
     private Loop.@Nullable Timer trial;
 
-    RadioWatch(Loop loop) {
+    RadioWatch(Loop loop, BooleanSupplier isOnStandby) {
+        this.isOnStandby = isOnStandby;
         this.loop = loop;
     }
 
@@ -54,10 +57,12 @@ final class RadioWatch {
         failures = Math.min(failures + 1, FEWEST_FAILURES);
         lastUs = nowUs;
         dead |= failures == FEWEST_FAILURES && nowUs - firstUs >= DEAD_AFTER_US;
-        if (dead && trial == null) {
+        if (trial == null) {
             trial = loop.after(TRY_AGAIN_US, () -> {
                 trial = null;
-                again.run();
+                if (dead || isOnStandby.getAsBoolean()) {
+                    again.run();
+                }
             });
         }
     }

@@ -7,6 +7,7 @@ import org.rouse.messages.EpochDates;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.GatewayTimes;
 import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.ShardBatch;
@@ -46,7 +47,13 @@ public final class Session {
             return 0;
         }
 
-        default void tick() {}
+        /** With the sums of its own delays. */
+        default GatewayTimes.Builder times() {
+            return GatewayTimes.newBuilder();
+        }
+
+        /** The session's timer has run, that much later than it was due. */
+        default void tick(long lateUs) {}
 
         /** No tick will come for seconds, and that is no stall. */
         default void restsOnStandby() {}
@@ -107,6 +114,7 @@ public final class Session {
     private final HighWaterMarks marks;
     private final List<GatewayItem> outgoing = new ArrayList<>();
     private final ItemBatcher itemBatcher = new ItemBatcher();
+    private final Echo echo = new Echo();
     private final CreditGate creditGate;
     private LeaderClock leaderClock = new LeaderClock(0, 0);
     private boolean spendsCredits;
@@ -122,6 +130,7 @@ public final class Session {
     private long batchesReceived;
     private long heardUs;
     private long sentUs;
+    private long tickDueUs;
     private long soughtUs = Long.MIN_VALUE / 2;
     /** How rarely a leader that is short of processor time wants heartbeats, or zero. */
     private long slowBeatUs;
@@ -253,6 +262,7 @@ public final class Session {
             slowBeatUs = 0;
             wake();
         }
+        echo.hear(message, loop.nowUs());
         switch (message.getKindCase()) {
             case ROSTER -> open(from, message.getRoster());
             case BATCH -> accept(from, message.getBatch());
@@ -283,6 +293,7 @@ public final class Session {
 
     private void tickAfter(long delayUs) {
         ticker.cancel();
+        tickDueUs = loop.nowUs() + delayUs;
         ticker = loop.after(delayUs, this::tick);
     }
 
@@ -397,11 +408,12 @@ public final class Session {
             return;
         }
         boolean hasRested = resting;
+        long lateUs = loop.nowUs() - tickDueUs;
         wake();
         tickAfter(TICK_US);
         long nowUs = loop.nowUs();
         long silentUs = nowUs - Math.max(heardUs + SLOW_BEATS_EXCUSED * slowBeatUs, wokeUs);
-        cell.tick();
+        cell.tick(lateUs);
         cell.hears(this, silentUs < GIVE_UP_AFTER_US);
         if (silentUs >= GIVE_UP_AFTER_US) {
             fallSilent();
@@ -453,6 +465,9 @@ public final class Session {
                 .setChannelPercent(cell.channelPercent());
         if (id == 0 || batchesSent == 0) {
             message.setRelease(Release.CURRENT.name());
+        }
+        if (echo.isDue(loop.nowUs())) {
+            message.setTimes(echo.addTo(cell.times(), loop.nowUs()));
         }
         if (id != 0) {
             message.setSession(id).setBatch(++batchesSent).addAllItems(outgoing);

@@ -136,7 +136,8 @@ export const latches = list({
 export const cellColumns = [
   ['Cell', cell => searchLink('devices', cell.name, cell.name)],
   ['Served by', cell => cell.gateway === null ? badge('unserved')
-    : cell.gateway === cell.name ? 'its gateway' : [badge('backup'), cell.gateway]],
+    : cell.gateway !== cell.name ? [badge('backup'), cell.gateway]
+    : ['its gateway', cell.spare === false && [' ', badge('no-backup')]]],
   ['Devices', cell => count(cell.devices), 'number'],
   ['Channel use', cell => cell.gateway !== null
     && [tag('meter', {high: 0.6, optimum: 0, value: cell.channel_use}), tag('span', {class: 'share'}, percent(cell.channel_use))], 'number'],

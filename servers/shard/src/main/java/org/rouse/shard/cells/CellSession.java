@@ -53,7 +53,7 @@ final class CellSession {
     private final LeaderContext context;
     private final Transport transport;
     private final RandomGenerator random;
-    private final GatewayChooser serving;
+    final GatewayChooser serving;
     final CellRest rest;
     private final Intake intake;
     private final Map<String, GatewayQuota> quotaByGateway = new HashMap<>();
@@ -144,6 +144,7 @@ final class CellSession {
     }
 
     void install(CellSpec newSpec, List<DeviceSpec> members, ReportLanes allLanes) {
+        serving.follow(newSpec);
         Roster newLanes = allLanes.of(members);
         if (!newSpec.equals(spec) || !members.equals(devices()) || !newLanes.equals(lanes)) {
             lanes = newLanes;
@@ -229,10 +230,12 @@ final class CellSession {
         }
         monitor.tick(rest);
         watchClosely();
+        timeOlder(spec.getGateway());
+        timeOlder(spec.getBackup());
         if (wireIsApart && !canKeepWireApart()) {
             joinWire();
         }
-        if (serving.missesHolder(spec)) {
+        if (serving.missesHolder()) {
             announce();
         }
     }
@@ -279,7 +282,9 @@ final class CellSession {
             ownerHeardUs = context.steadyUs();
             ownerLostRadio = message.getRadioLost();
         }
-        if (serving.hear(spec, gateway, message)) {
+        boolean serves = serving.hear(spec, gateway, message, cameUs);
+        timeOlder(isOwner ? spec.getBackup() : spec.getGateway());
+        if (serves) {
             if (isOwner && wireIsApart) {
                 joinWire();
             }
@@ -305,6 +310,22 @@ final class CellSession {
         if (runsWire) {
             receive(wire, gateway, message, cameUs, ration, listener);
         }
+    }
+
+    /** Calls a gateway that can be timed in no other way, unless the cell is calm and at rest. */
+    private void timeOlder(String gateway) {
+        boolean rests = isHolder(gateway) ? rest.isResting() : standbyRests && gateway.equals(spec.getBackup());
+        long session = rests ? 0 : serving.gauge(gateway).callingSession();
+        if (session != 0) {
+            tell(
+                    gateway,
+                    ToGateway.newBuilder().setBatch(ShardBatch.newBuilder().setSession(session)));
+            tell(gateway, ToGateway.newBuilder().setRedirect(transport.self()));
+        }
+    }
+
+    private boolean isHolder(String gateway) {
+        return main.session != null && main.session.gateway.equals(gateway);
     }
 
     private boolean canKeepWireApart() {
@@ -531,6 +552,7 @@ final class CellSession {
 
     private void tell(String gateway, ToGateway.Builder message) {
         message.setCell(spec.getGateway()).setBuilding(context.building()).setTerm(context.term());
+        message.setSentUs(serving.gauge(gateway).stampUs());
         transport.send(gateway, Cells.GATEWAY_MAILBOX, message.build().toByteArray());
     }
 }

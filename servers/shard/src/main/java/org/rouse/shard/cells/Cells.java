@@ -372,12 +372,25 @@ public final class Cells {
     /** Each counts only this building's devices. */
     public List<CellRow> rows() {
         return cells.entrySet().stream()
-                .map(cell -> cell.getValue()
-                        .monitor
-                        .row()
-                        .setDevices(context.plan().namesIn(cell.getKey()).size())
-                        .build())
+                .map(cell -> {
+                    CellRow.Builder row = cell.getValue().monitor.row();
+                    cell.getValue().serving.describe(row);
+                    return row.setDevices(context.plan().namesIn(cell.getKey()).size())
+                            .build();
+                })
                 .toList();
+    }
+
+    /** Null unless the gateway that serves the cell is slow. */
+    public @Nullable String whySlow(String name) {
+        CellSession cell = cells.get(name);
+        return cell == null ? null : cell.serving.whySlow();
+    }
+
+    /** Null unless the cell has a gateway on standby that could not serve it well. */
+    public @Nullable String whyNoSpare(String name) {
+        CellSession cell = cells.get(name);
+        return cell == null ? null : cell.serving.whyNoSpare();
     }
 
     public List<String> unserved() {

@@ -1,5 +1,9 @@
 package org.rouse.shard.cells;
 
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.CellRow;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.platform.Transport;
@@ -12,8 +16,15 @@ import org.rouse.shard.state.Epoch;
  * Chooses which of a cell's two gateways serves it. The cell's keeper decides and logs an epoch; the other shards
  * follow the highest epoch that they hear of. A wrong choice costs only time: two gateways in one cell are harmless.
  *
- * <p>When the gateway that serves misses a heartbeat, the keeper calls both. The cell passes to the standby if it alone
- * answers, which also shows that the trouble is not the keeper's own.
+ * <p>The cell passes from its <b>holder</b> to the <b>standby</b>:
+ *
+ * <ul>
+ *   <li>when the holder misses a heartbeat, the keeper calls both, and the standby alone answers;
+ *   <li>when the standby reaches more, or the holder's {@linkplain GatewayGauge delay} is over twice its own;
+ *   <li>when the standby is the cell's own gateway, and has been no worse for some seconds.
+ * </ul>
+ *
+ * Each is a comparison, so trouble of the keeper's own moves nothing.
  */
 final class GatewayChooser {
     private static final long ALONE_US = 600_000;
@@ -21,6 +32,12 @@ final class GatewayChooser {
     private static final long SETTLING_US = 700_000;
 
     private static final long RETURN_AFTER_US = 3_000_000;
+
+    /** A smaller gain is not worth a change of gateway. */
+    private static final long MARGIN_US = 100_000;
+
+    private static final long LONGEST_GRACE_US = 2_000_000;
+    private static final long ABSENT_AFTER_US = 3 * CellRest.STANDBY_MS * 1_000L;
 
     /** When a shard dies or returns, the two gateways notice that at slightly different times. */
     private static final long BETTER_FOR_US = 1_000_000;
@@ -43,13 +60,14 @@ final class GatewayChooser {
     /** Since when only the gateway on standby has been heard. Unlike plain silence, a pause of ours does not count. */
     private long aloneSinceUs = NEVER;
 
-    private long standbyHeardUs;
-    private long standbySinceUs = NEVER;
+    private final Map<String, CellGateway> gateways = new HashMap<>();
+    private CellGateway holder;
+    private CellGateway standby;
+    private long worseUs = Long.MIN_VALUE;
 
     /** Since when the standby has been better off: it alone has a radio, or a partition cuts it off from fewer of the cell's shards. */
     private long betterSinceUs = NEVER;
 
-    private long holderHandicap;
     private int highestEpoch;
     private long highestHeardUs;
 
@@ -59,6 +77,7 @@ final class GatewayChooser {
     private String lastHeardHolder = "";
 
     private long holderHeardUs;
+    private boolean hasStandby;
     private boolean calling;
     private long standbyAnsweredUs = NEVER;
 
@@ -67,10 +86,12 @@ final class GatewayChooser {
         this.transport = transport;
         this.context = context;
         this.createdUs = context.steadyUs();
+        holder = new CellGateway(context);
+        standby = holder;
     }
 
     /** Whether the sender serves the cell from now on. */
-    boolean hear(CellSpec cell, String gateway, FromGateway message) {
+    boolean hear(CellSpec cell, String gateway, FromGateway message, long cameUs) {
         if (!keeps(cell)) {
             return follows(message.getEpoch());
         }
@@ -78,14 +99,20 @@ final class GatewayChooser {
             everGiven = Math.max(everGiven, message.getHighWater().getEpoch());
         }
         Served served = context.state().served(cell.getGateway());
-        String holder =
-                served != null && served.getGateway().equals(cell.getBackup()) ? cell.getBackup() : cell.getGateway();
-        if (!gateway.equals(holder)) {
-            if (!standbyAloneAnswers(holder)
-                    && !standbyTakesOver(gateway.equals(cell.getGateway()), handicap(message))) {
+        boolean isOnBackup = served != null && served.getGateway().equals(cell.getBackup());
+        String holderName = isOnBackup ? cell.getBackup() : cell.getGateway();
+        holder = named(holderName);
+        standby = named(isOnBackup ? cell.getGateway() : cell.getBackup());
+        named(gateway).hear(message, cameUs);
+        if (!gateway.equals(holderName)) {
+            if (!standbyAloneAnswers(holderName) && !standbyTakesOver(isOnBackup)) {
                 return false;
             }
-            standbySinceUs = NEVER;
+            holder.lose();
+            standby.take();
+            standby = holder;
+            holder = named(gateway);
+            worseUs = context.steadyUs();
             betterSinceUs = NEVER;
         }
         lastHeardHolder = gateway;
@@ -93,7 +120,6 @@ final class GatewayChooser {
         calling = false;
         standbyAnsweredUs = NEVER;
         aloneSinceUs = NEVER;
-        holderHandicap = handicap(message);
         int leastEpoch = context.state().epoch().number();
         if (served == null
                 || !served.getGateway().equals(gateway)
@@ -133,10 +159,9 @@ final class GatewayChooser {
     }
 
     /** Whether to call both gateways now. */
-    boolean missesHolder(CellSpec cell) {
+    boolean missesHolder() {
         long silentUs = rest.silentUs(holderHeardUs);
-        boolean misses = keeps(cell)
-                && !cell.getBackup().isEmpty()
+        boolean misses = hasStandby
                 && !lastHeardHolder.isEmpty()
                 && silentUs < CALL_FOR_US
                 && (silentUs >= MISSED_AFTER_US || transport.isGone(lastHeardHolder));
@@ -146,7 +171,49 @@ final class GatewayChooser {
 
     /** Whether the standby might do better, and so must be heard. */
     boolean isUneasy() {
-        return calling || holderHandicap > 0;
+        return calling
+                || holder.handicap() > 0
+                || (hasStandby
+                        && (holder.gauge.wasSlowLately()
+                                || isFarSlower(holder.gauge.lastUs(), standby.gauge.leastUs())));
+    }
+
+    GatewayGauge gauge(String gateway) {
+        return named(gateway).gauge;
+    }
+
+    /** Forgets the gateways that the cell no longer has. */
+    void follow(CellSpec cell) {
+        gateways.keySet().removeIf(name -> !name.equals(cell.getGateway()) && !name.equals(cell.getBackup()));
+        hasStandby = keeps(cell) && !cell.getBackup().isEmpty();
+    }
+
+    void describe(CellRow.Builder row) {
+        row.setDelayMs((int) (holder.gauge.leastUs() / 1_000));
+        if (hasStandby) {
+            row.setSpare(!row.getGateway().isEmpty() && whyNoSpare() == null);
+        }
+    }
+
+    /** Null unless the gateway that serves is slow. */
+    @Nullable
+    String whySlow() {
+        return holder.gauge.isSlow() ? holder.gauge.cause() : null;
+    }
+
+    /** Null unless the cell has a gateway on standby that could not serve it well. */
+    @Nullable
+    String whyNoSpare() {
+        if (!hasStandby) {
+            return null;
+        }
+        if (context.leaderLag().readUpToUs() - standby.heardUs() >= ABSENT_AFTER_US) {
+            return "it is not heard";
+        }
+        if (standby.hasLostRadio()) {
+            return "its radio for this cell is gone";
+        }
+        return standby.gauge.isSlow() ? standby.gauge.cause() : null;
     }
 
     /** The epoch to put in a roster. */
@@ -165,33 +232,47 @@ final class GatewayChooser {
         return true;
     }
 
-    /** To lose the radio is worse than to lose any number of shards. */
-    private long handicap(FromGateway message) {
-        return (message.getRadioLost() ? 1L << Integer.SIZE : 0) + message.getShardsUnheard();
+    private CellGateway named(String gateway) {
+        return gateways.computeIfAbsent(gateway, any -> new CellGateway(context));
     }
 
     private boolean keeps(CellSpec cell) {
         return cell.getKeeper().equals(context.building());
     }
 
-    private boolean standbyAloneAnswers(String holder) {
-        if (!calling || !holder.equals(lastHeardHolder)) {
+    private boolean standbyAloneAnswers(String holderName) {
+        if (!calling || !holderName.equals(lastHeardHolder)) {
             return false;
         }
         standbyAnsweredUs = Math.min(standbyAnsweredUs, context.steadyUs());
-        return transport.isGone(holder) || context.steadyUs() - standbyAnsweredUs >= ANSWER_WITHIN_US;
+        return transport.isGone(holderName) || context.steadyUs() - standbyAnsweredUs >= ANSWER_WITHIN_US + graceUs();
     }
 
-    private boolean standbyTakesOver(boolean isPrimary, long handicap) {
+    /** A silent holder is worth waiting for as long as the standby would be slower. */
+    private long graceUs() {
+        return Math.max(0, Math.min(standby.gauge.leastUs() - holder.gauge.leastUs(), LONGEST_GRACE_US));
+    }
+
+    private boolean standbyTakesOver(boolean isPrimary) {
         long nowUs = context.steadyUs();
         aloneSinceUs = Math.min(aloneSinceUs, nowUs);
-        if (standbySinceUs == NEVER || nowUs - standbyHeardUs > ALONE_US) {
-            standbySinceUs = nowUs;
+        betterSinceUs = standby.handicap() < holder.handicap() ? Math.min(betterSinceUs, nowUs) : NEVER;
+        if (standby.gauge.lastUs() > holder.gauge.mostUs() * 3 / 2 + MARGIN_US / 2) {
+            worseUs = nowUs;
         }
-        standbyHeardUs = nowUs;
-        betterSinceUs = handicap < holderHandicap ? Math.min(betterSinceUs, nowUs) : NEVER;
-        return rest.silentUs(Math.max(aloneSinceUs, createdUs + SETTLING_US), nowUs) >= ALONE_US
-                || nowUs - BETTER_FOR_US >= betterSinceUs
-                || (isPrimary && handicap <= holderHandicap && nowUs - standbySinceUs >= RETURN_AFTER_US);
+        if (rest.silentUs(Math.max(aloneSinceUs, createdUs + SETTLING_US), nowUs) >= ALONE_US + graceUs()
+                || nowUs - BETTER_FOR_US >= betterSinceUs) {
+            return true;
+        }
+        boolean isQuicker = nowUs - standby.steadySinceUs() >= GatewayGauge.PERIOD_US
+                && isFarSlower(holder.gauge.leastUs(), standby.expectedUs());
+        boolean hasRecovered = isPrimary
+                && !standby.isOnProbation()
+                && nowUs - Math.max(standby.steadySinceUs(), worseUs) >= RETURN_AFTER_US;
+        return standby.handicap() <= holder.handicap() && (isQuicker || hasRecovered);
+    }
+
+    private static boolean isFarSlower(long delayUs, long thanUs) {
+        return delayUs > 2 * thanUs + MARGIN_US;
     }
 }

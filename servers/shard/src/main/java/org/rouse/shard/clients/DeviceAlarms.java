@@ -69,7 +69,7 @@ final class DeviceAlarms {
                 alarms.add(alarmSince(
                         "backup",
                         cell.getGateway(),
-                        "the gateway is away, and " + served.getGateway() + " serves its cell",
+                        "the gateway is away or slow, and " + served.getGateway() + " serves its cell",
                         served.getSinceWallUs()));
             }
             troubled.forEach(device -> alarms.addAll(ofDevice(device)));

@@ -55,6 +55,8 @@ final class LoggedAlarms {
             Map.entry("throttled", SOON_US),
             Map.entry(LatchWaits.ALARM_KIND, SOON_US),
             Map.entry("too-slow", SOON_US),
+            Map.entry("slow-gateway", SOON_US),
+            Map.entry("no-backup", SOON_US),
             Map.entry("expiring", SOON_US),
             Map.entry("expired", SOON_US),
             Map.entry("disk-low", SOON_US),

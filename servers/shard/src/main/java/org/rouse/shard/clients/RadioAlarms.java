@@ -59,12 +59,26 @@ final class RadioAlarms {
             for (CellRow cell : cells.rows()) {
                 note(standing, RADIO, cell.getName(), whyWithoutRadio(cell.getName()));
                 note(standing, "crowded", cell.getName(), whyCrowded(cell));
+                noteGateways(standing, cell);
             }
             for (SafetyRule rule : context.plan().source().getSafetyRulesList()) {
                 note(standing, "too-slow", rule.getName(), whyTooSlow(rule));
             }
             alarms = standing;
             hasLooked = true;
+        }
+    }
+
+    /** The alarms {@code unserved} and {@code backup} say all that there is to say of a gateway that is away. */
+    private void noteGateways(Map<String, Alarm> standing, CellRow cell) {
+        String slow = cells.whySlow(cell.getName());
+        if (slow != null && !cell.getGateway().isEmpty()) {
+            String text = cell.getGateway() + " serves this cell slowly, and no better gateway can take over: " + slow;
+            note(standing, "slow-gateway", cell.getName(), text);
+        }
+        String noSpare = cells.whyNoSpare(cell.getName());
+        if (noSpare != null && cell.getGateway().equals(cell.getName())) {
+            note(standing, "no-backup", cell.getName(), "the cell's backup gateway is no spare: " + noSpare);
         }
     }
 

@@ -38,10 +38,10 @@ final class PlantSite {
         add(BUTTON, false, link, "event,number,,,,30");
     }
 
-    SiteFiles files(String rules) {
+    SiteFiles files(String rules, boolean hasBackups) {
         return SiteFiles.of(Map.of(
                 SiteFiles.GATEWAYS,
-                "gateway,backup\n" + String.join(",\n", GATEWAYS) + ",\n",
+                "gateway,backup\n" + (hasBackups ? "a/gw,b/gw\nb/gw,a/gw\n" : "a/gw,\nb/gw,\n"),
                 SiteFiles.DEVICES,
                 devices.toString(),
                 SiteFiles.POINTS,

@@ -14,6 +14,7 @@ import org.rouse.simulation.ResetOptions;
 import org.rouse.simulation.ResettingOperator;
 import org.rouse.simulation.SimulatedCampus;
 import org.rouse.simulation.Simulation;
+import org.rouse.simulation.soak.SickNodes;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
 
@@ -33,7 +34,7 @@ public final class PlantTrial {
         PlantTraffic traffic = new PlantTraffic(dice.split(), lines);
         List<Fault> faults = new PlantTroubles(dice.split(), lines, rules.names).faults;
         roundUs = dice.pick(List.of(11, 47)) * 1_000_000L;
-        SiteFiles files = site.files(ResetOptions.addedTo(rules.text(), seed));
+        SiteFiles files = site.files(ResetOptions.addedTo(rules.text(), seed), SickNodes.areIn(seed));
         operator = new ResettingOperator(seed, request -> false, PlantTraffic.SPAN_MS * 1_500L);
         scenario = new Scenario(
                 files,
@@ -53,6 +54,8 @@ public final class PlantTrial {
     public RunRecord play() {
         return Simulation.run(scenario, Protocol.WAKE_AWARE, progress -> {}, campus -> {
             operator.begin(campus);
+            SickNodes.begin(
+                    campus, scenario.settings().seed(), PlantSite.GATEWAYS, List.of(1, 2, 3), PlantTraffic.SPAN_MS);
             for (long atUs = roundUs; atUs < 2_000L * PlantTraffic.SPAN_MS; atUs += roundUs) {
                 campus.loop().after(atUs, () -> PlantSite.BUILDINGS.forEach(building -> acknowledge(campus, building)));
             }

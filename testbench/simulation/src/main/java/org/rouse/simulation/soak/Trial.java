@@ -71,6 +71,8 @@ record Trial(
                         .andThen(operatorActions::begin)
                         .andThen(new Starvation(seed, randomSite, victims, spanMs)::begin)
                         .andThen(campus ->
+                                SickNodes.begin(campus, seed, randomSite.gateways(), victims.stoppable(), spanMs))
+                        .andThen(campus ->
                                 Recovery.acknowledgeDropped(campus, site, healed, isAttended ? calm : Duration.ZERO)));
     }
 
