@@ -35,7 +35,7 @@ import org.rouse.rules.Rule;
 import org.rouse.rules.ScheduleText;
 import org.rouse.rules.WeeklySchedule;
 import org.rouse.rules.matching.LoopTurns;
-import org.rouse.shard.state.Latches;
+import org.rouse.shard.outputs.BuildingOutputs;
 import org.rouse.shard.state.RaisedAlarms;
 import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Tuple;
@@ -188,7 +188,9 @@ final class BenchSite {
                 .flatMap(device -> {
                     ShardState state = building(Names.building(device)).committed();
                     return state.plan().devices().containsKey(device)
-                            ? Stream.concat(Latches.on(state, device).stream(), Latches.owedOn(state, device).stream())
+                            ? BuildingOutputs.of(state, 0).inUse(device).stream()
+                                    .flatMap(output ->
+                                            Stream.concat(output.latches().stream(), output.owedLatches().stream()))
                             : Stream.empty();
                 })
                 .map(latch -> Protos.text(latch.getTxn()))

@@ -149,7 +149,7 @@ final class EventOrder {
     /** Whether only devices or other transactions keep the rule from serving a match. */
     private boolean isGettingOn() {
         OwedFiring owed = trigger.owed;
-        
+
         return (owed == null ? trigger.dwellUs() == 0 : !owed.equals(refused))
                 && !trigger.inputs.lackOne()
                 && context.state().notes().disabled(trigger.rule.name(), context.steadyUs()) == null

@@ -8,7 +8,7 @@ import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.LatchRow;
 import org.rouse.messages.proto.SafetyCommand;
 import org.rouse.shard.leading.LeaderContext;
-import org.rouse.shard.state.Latches;
+import org.rouse.shard.outputs.Output;
 
 /** A device's latches, as people are shown them. */
 public final class LatchRows {
@@ -16,9 +16,14 @@ public final class LatchRows {
 
     /** The oldest first. */
     public static List<LatchRow> of(LeaderContext context, String device) {
+        List<Output> outputs = context.outputs().inUse(device);
         return Stream.concat(
-                        Latches.on(context.state(), device).stream().map(put -> row(device, put, false)),
-                        Latches.owedOn(context.state(), device).stream().map(put -> row(device, put, true)))
+                        outputs.stream()
+                                .flatMap(output -> output.latches().stream())
+                                .map(put -> row(device, put, false)),
+                        outputs.stream()
+                                .flatMap(output -> output.owedLatches().stream())
+                                .map(put -> row(device, put, true)))
                 .toList();
     }
 

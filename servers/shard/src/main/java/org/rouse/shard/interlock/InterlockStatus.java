@@ -145,6 +145,6 @@ public final class InterlockStatus {
     }
 
     private OutputOutlook outlook(String device, Interlock.Term term) {
-        return OutputOutlook.of(state, device, term.point(), context.steadyUs(), context.steadyUs());
+        return context.outputs().get(device, term.point()).outlook(context.steadyUs());
     }
 }

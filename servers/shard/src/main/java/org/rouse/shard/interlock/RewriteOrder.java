@@ -119,7 +119,7 @@ public final class RewriteOrder {
 
     /** For an output of the device that asks, whose pending parts may wait for this very answer. */
     private boolean showsSafe(PlayedOutput output) {
-        Value seen = OutputOutlook.seen(context.state().device(output.device), output.term.point());
+        Value seen = context.outputs().get(output.device, output.term.point()).seen();
         return seen == null || !output.term.condition().accepts(seen);
     }
 

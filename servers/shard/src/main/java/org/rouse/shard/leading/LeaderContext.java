@@ -11,6 +11,7 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
 import org.rouse.shard.battery.BatteryAdmission;
+import org.rouse.shard.outputs.BuildingOutputs;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.state.DeviceState;
@@ -160,6 +161,11 @@ public final class LeaderContext {
     }
 
     /** What is committed, and what this leader has proposed since. */
+    /** As the log has them now, with no claims. */
+    public BuildingOutputs outputs() {
+        return BuildingOutputs.of(state(), steadyUs());
+    }
+
     public ShardState state() {
         return state;
     }

@@ -21,6 +21,9 @@ final class AggregateReads {
         if (lags.isEmpty()) {
             return null;
         }
+        if (step.isEmpty()) {
+            return objectionToPins(branch, context);
+        }
         Set<String> now = new HashSet<>();
         addRead(step, now);
         Set<String> all = new HashSet<>(now);
@@ -33,10 +36,8 @@ final class AggregateReads {
     }
 
     /** A reading whose value goes to an actuator is replaced by a newer one while the devices vote. */
-    static @Nullable Progress objectionAfterVotes(Branch branch, LeaderContext context) {
-        if (branch.pins.isEmpty() || context.aggregateLags().isEmpty()) {
-            return null;
-        }
+    private static @Nullable Progress objectionToPins(Branch branch, LeaderContext context) {
+
         List<String> sensors = branch.pins.values().stream().map(Effect::bag).toList();
         return branch.claims.keySet().stream()
                 .filter(bag -> context.aggregateLags().lacksAny(bag, sensors))

@@ -21,6 +21,7 @@ import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.Rank;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Sought;
+import org.rouse.shard.state.Ops;
 
 /**
  * Keeps a new tuple of a store bag, for a moment, for a {@code safety} transaction that has looked for it in vain. That one holds
@@ -213,8 +214,7 @@ final class AwaitedTuples {
                 && solution.effects().stream()
                         .anyMatch(effect -> (effect instanceof Effect.Take || effect instanceof Effect.Read)
                                 && effect.bag().equals(take.bag())
-                                && DeviceLines.entry(effect).id()
-                                        == take.entry().id());
+                                && Ops.entry(effect).id() == take.entry().id());
     }
 
     private void dropAll(Predicate<Waiter> over) {

@@ -8,6 +8,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.Names;
 import org.rouse.rules.matching.DeadEnd;
 import org.rouse.rules.matching.Effect;
+import org.rouse.shard.state.Ops;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 
@@ -107,7 +108,7 @@ final class BagClaim {
     Entry readingFor(Effect.Read bound) {
         return effects.stream()
                 .filter(effect -> effect instanceof Effect.Read read && isOfPoint(read, bound.entry()))
-                .map(DeviceLines::entry)
+                .map(Ops::entry)
                 .findFirst()
                 .orElseThrow();
     }

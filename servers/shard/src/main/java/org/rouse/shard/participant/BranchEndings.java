@@ -19,8 +19,7 @@ final class BranchEndings {
     private final Admission admission;
     private final ChainLimits chains;
     private final PointReservations reservations;
-    private final HoldGuard holdGuard;
-    private final InterlockGuard interlockGuard;
+    private final BranchGuard guard;
     private final Searches searches;
     private final WideRounds wideRounds;
     private final PartEndings parts;
@@ -42,8 +41,7 @@ final class BranchEndings {
             Admission admission,
             ChainLimits chains,
             PointReservations reservations,
-            HoldGuard holdGuard,
-            InterlockGuard interlockGuard,
+            BranchGuard guard,
             Searches searches,
             WideRounds wideRounds,
             PartEndings parts,
@@ -53,8 +51,7 @@ final class BranchEndings {
         this.admission = admission;
         this.chains = chains;
         this.reservations = reservations;
-        this.holdGuard = holdGuard;
-        this.interlockGuard = interlockGuard;
+        this.guard = guard;
         this.searches = searches;
         this.wideRounds = wideRounds;
         this.parts = parts;
@@ -75,12 +72,11 @@ final class BranchEndings {
         }
         chains.committed(branch);
 
-        resolve(branch, true, interlockGuard.withheld(branch));
+        resolve(branch, true, guard.withheld(branch));
 
         reservations.committed(branch);
 
-        holdGuard.committed(branch);
-        interlockGuard.committed(branch);
+        guard.committed(branch);
         for (Branch successor : List.copyOf(branch.successors)) {
             successor.predecessors.remove(branch);
             successor.restsOn.remove(branch);

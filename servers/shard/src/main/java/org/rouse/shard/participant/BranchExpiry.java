@@ -17,6 +17,7 @@ import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.Ops;
 import org.rouse.tuples.Tuple;
 
 /** Stops the branches that time, a new version of the site or a built-in bag has overtaken. */
@@ -154,7 +155,7 @@ public final class BranchExpiry {
             for (Effect effect : claim.effects) {
                 if (effect instanceof Effect.Absent absent
                         ? absent.pattern().fits(tuple)
-                        : DeviceLines.entry(effect).tuple().get(0).equals(tuple.get(0))) {
+                        : Ops.entry(effect).tuple().get(0).equals(tuple.get(0))) {
                     stop.accept(claim.branch, claim.branch.lost(bag, "what it shows has changed"));
                 }
             }

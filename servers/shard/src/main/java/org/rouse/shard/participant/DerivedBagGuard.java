@@ -11,6 +11,7 @@ import org.rouse.rules.Setting;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.Ops;
 import org.rouse.tuples.Tuple;
 
 /** Lets others change a derived bag only by giving a setting a sound order, or by taking one back. */
@@ -35,7 +36,7 @@ final class DerivedBagGuard {
             if (derivation == null || !effect.eventual().writes()) {
                 continue;
             }
-            Tuple tuple = DeviceLines.entry(effect).tuple();
+            Tuple tuple = Ops.entry(effect).tuple();
             boolean isOrder = derivation instanceof Setting && tuple.size() > 1;
             if (isOrder && branch.kind == WorkKind.REQUEST && !branch.request.getExplained()) {
                 return branch.failed(

@@ -103,7 +103,7 @@ final class DeviceLines {
             return Plan.pointIndex(
                     device, ((Condition.Compare) absent.pattern().conditions().get(0)).operand());
         }
-        return Plan.pointIndex(device, entry(effect).tuple().get(0));
+        return Plan.pointIndex(device, Ops.entry(effect).tuple().get(0));
     }
 
     static int level(Urgency urgency) {
@@ -123,7 +123,7 @@ final class DeviceLines {
                     .setCondition(Protos.data(absent.pattern().conditions().get(1)))
                     .build();
         }
-        Entry entry = entry(effect);
+        Entry entry = Ops.entry(effect);
         if (effect instanceof Effect.Hold hold) {
             op.setLevel(level(Ops.priorityOf(hold, urgency)))
                     .setOwner(HoldTerms.digest(hold.owner()))
@@ -143,19 +143,6 @@ final class DeviceLines {
             op.setValue(Protos.data(entry.tuple().get(1)));
         }
         return op.build();
-    }
-
-    /** The tuple of an effect other than {@code none}. */
-    static Entry entry(Effect effect) {
-        if (effect instanceof Effect.Later later) {
-            return entry(later.write());
-        }
-        if (effect instanceof Effect.Hold hold) {
-            return hold.entry();
-        }
-        return effect instanceof Effect.Read read
-                ? read.entry()
-                : effect instanceof Effect.Take take ? take.entry() : ((Effect.Put) effect).entry();
     }
 
     private static String noSuchPoint(DeviceSpec device, Value name) {

@@ -13,6 +13,7 @@ import org.rouse.messages.proto.Offer;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.Ops;
 import org.rouse.tuples.DeviceTupleIds;
 
 /**
@@ -94,7 +95,7 @@ final class Offers {
         Effect effect = claim.effects.get(0);
         DeviceState state = context.state().device(claim.bag);
         long sample = found.offer.getSample();
-        if (DeviceLines.entry(effect).id() != DeviceTupleIds.sampled(found.incarnation, sample)
+        if (Ops.entry(effect).id() != DeviceTupleIds.sampled(found.incarnation, sample)
                 || found.incarnation != state.incarnation()) {
             return false;
         }
@@ -108,7 +109,7 @@ final class Offers {
             return false;
         }
         Effect effect = claim.effects.get(0);
-        part.effects = List.of(claim.senses ? NumberedPart.pin(claim.bag, DeviceLines.entry(effect)) : effect);
+        part.effects = List.of(claim.senses ? NumberedPart.pin(claim.bag, Ops.entry(effect)) : effect);
         part.offered = true;
         part.vouched(requireNonNull(unused.get(new Key(claim.bag, part.number))).vouchedUs);
 

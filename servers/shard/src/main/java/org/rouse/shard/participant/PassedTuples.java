@@ -14,6 +14,7 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.Lists;
+import org.rouse.shard.state.Ops;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -48,7 +49,7 @@ final class PassedTuples {
             Effect effect = line instanceof Line.If ? null : each.next();
             if (effect != null && line instanceof Line.Seek seek && !(effect instanceof Effect.Absent)) {
                 if (!claims.on(seek.bag()).isEmpty() && context.plan().stores().contains(seek.bag())) {
-                    addUncovered(passedBy(branch, seek, DeviceLines.entry(effect), chosen), holders);
+                    addUncovered(passedBy(branch, seek, Ops.entry(effect), chosen), holders);
                 }
                 chosen.addAll(seek.variables());
             }

@@ -5,26 +5,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.Rank;
-import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.Ops;
 
 /**
- * Keeps a device's point, for a while, for a part that waits after {@code then}.
+ * The lines for points that are kept for a command which waits after {@code then}.
  *
- * <p>Those who find it kept hold nothing and so lose their rank. They form a line instead, by the rank that they came
+ * <p>Those who find one kept hold nothing and so lose their rank. They form a line instead, by the rank that they came
  * with. A rule keeps its place from one attempt to the next. Nobody behind them may
  * promise the point again, or a busy rule with {@code then} would keep it for ever. Only a {@code safety} transaction
  * passes a promise or a line of lower priority. One that finds somebody who has been passed before gives them a moment.
  */
 final class PointReservations {
-    /** The longest that a promised point is kept from others. With the time to look again, it stays inside the 30 s that bound a lock. */
-    private static final long KEPT_US = 25_000_000;
     /** A waiting transaction looks again at least once a second. One of another shard may end unheard. */
     private static final long PLACE_IN_LINE_US = 1_200_000;
 
@@ -50,13 +46,13 @@ final class PointReservations {
     }
 
     /** {@code txn} is the attempt that last found the point kept. */
-    private record Waiter(TxnId txn, String bag, int point, Urgency urgency, Rank rank, long sinceUs, long untilUs) {
+    private record Waiter(TxnId txn, String bag, String point, Urgency urgency, Rank rank, long sinceUs, long untilUs) {
         Waiter until(long laterUs) {
             return new Waiter(txn, bag, point, urgency, rank, sinceUs, laterUs);
         }
 
         boolean sharesPoint(Waiter other) {
-            return bag.equals(other.bag) && point == other.point;
+            return bag.equals(other.bag) && point.equals(other.point);
         }
     }
 
@@ -64,44 +60,47 @@ final class PointReservations {
         this.context = context;
     }
 
+    /** Puts the branch in line for a point that the judge has found kept. */
+    void queue(Branch branch, Effect effect) {
+        line.put(Claimant.of(branch), waiter(branch, effect));
+    }
+
+    /** The first device to which the effects would promise a command out of turn, or null. The branch is then in line for it. */
     @Nullable
-    String firstBagKeptFrom(Branch branch, List<Effect> effects) {
-        if (branch.kind.finishesACommit()
-                || (line.isEmpty() && context.state().staged().transactions().isEmpty())) {
-            return null;
+    String firstQueuedFor(Branch branch, List<Effect> effects) {
+        for (Effect effect : line.isEmpty() || branch.kind.finishesACommit() ? List.<Effect>of() : effects) {
+            if (effect instanceof Effect.Later && context.plan().devices().containsKey(effect.bag())) {
+                Waiter waiter = waiter(branch, effect);
+                if (isBehindAnother(waiter) || givesWay(branch.txn, waiter)) {
+                    line.put(Claimant.of(branch), waiter);
+                    return effect.bag();
+                }
+            }
         }
+        return null;
+    }
+
+    private Waiter waiter(Branch branch, Effect effect) {
         line.values().removeIf(waiter -> context.steadyUs() > waiter.untilUs);
         passedBy.keySet().retainAll(line.keySet());
         Waiter before = line.get(Claimant.of(branch));
-        long sinceUs = before == null ? context.steadyUs() : before.sinceUs;
-        Rank rank = before == null ? branch.rank : before.rank;
-        for (Effect effect : effects) {
-            DeviceSpec device = context.plan().devices().get(effect.bag());
-            if (device == null) {
-                continue;
-            }
-            Waiter waiter = new Waiter(
-                    branch.txn,
-                    effect.bag(),
-                    DeviceLines.point(device, effect),
-                    branch.urgency,
-                    rank,
-                    sinceUs,
-                    context.steadyUs() + PLACE_IN_LINE_US);
-            if (isPromised(device, waiter)
-                    || (effect instanceof Effect.Later && (isBehindAnother(waiter) || givesWay(branch.txn, waiter)))) {
-                line.put(Claimant.of(branch), waiter);
-                return effect.bag();
-            }
-        }
-
-        return null;
+        return new Waiter(
+                branch.txn,
+                effect.bag(),
+                Ops.point(effect),
+                branch.urgency,
+                before == null ? branch.rank : before.rank,
+                before == null ? context.steadyUs() : before.sinceUs,
+                context.steadyUs() + PLACE_IN_LINE_US);
     }
 
     /** Keeps the place of a branch whose turn has come, but which has first to meet a device that listens only in its windows. */
     void keepPlace(Branch branch) {
         line.computeIfPresent(
-                Claimant.of(branch), (any, waiter) -> waiter.until(context.steadyUs() + PLACE_IN_LINE_US));
+                Claimant.of(branch),
+                (any, waiter) -> context.steadyUs() > waiter.untilUs
+                        ? null
+                        : waiter.until(context.steadyUs() + PLACE_IN_LINE_US));
     }
 
     /** No sooner: a transaction binds in steps, and getting through one must not cost it its place. */
@@ -125,17 +124,6 @@ final class PointReservations {
         if (waiter != null) {
             context.wakeups().signal(waiter.bag);
         }
-    }
-
-    private boolean isPromised(DeviceSpec device, Waiter waiter) {
-        return context.state().staged().on(waiter.bag).stream()
-                .filter(part -> !passes(waiter, part.getUrgency()) && isKept(part))
-                .flatMap(part -> part.getOpsList().stream())
-                .anyMatch(op -> DeviceLines.point(device, Ops.effect(op, context.plan())) == waiter.point);
-    }
-
-    private boolean isKept(StagedPart part) {
-        return !part.hasCommittedSteadyUs() || context.steadyUs() - part.getCommittedSteadyUs() < KEPT_US;
     }
 
     private boolean isBehindAnother(Waiter waiter) {

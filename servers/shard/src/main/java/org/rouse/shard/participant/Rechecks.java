@@ -17,6 +17,7 @@ import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.FailedRound;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.Ops;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -94,7 +95,7 @@ final class Rechecks {
     /** Whoever takes a tuple that was found, or puts one that was absent, then comes after the branch. */
     private static void keepTrue(Effect effect, DeadEnds deadEnds) {
         if (!(effect instanceof Effect.Absent absent)) {
-            Pattern same = new Pattern(DeviceLines.entry(effect).tuple().fields().stream()
+            Pattern same = new Pattern(Ops.entry(effect).tuple().fields().stream()
                     .map(Condition::equalTo)
                     .toList());
             deadEnds.accept(new DeadEnd(effect.bag(), same, DeadEnd.Kind.BLOCKED));

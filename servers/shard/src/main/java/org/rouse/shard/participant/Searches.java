@@ -16,6 +16,7 @@ import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.state.Ops;
 import org.rouse.tuples.IndexedBag;
 
 /**
@@ -104,7 +105,7 @@ final class Searches {
     void resolved(BagClaim claim, boolean commit) {
         for (Effect effect : seekers.isEmpty() || claim.device != null ? List.<Effect>of() : claim.effects) {
             if (commit ? effect instanceof Effect.Put : effect instanceof Effect.Take) {
-                arrivals.add(new Effect.Put(claim.bag, DeviceLines.entry(effect), false));
+                arrivals.add(new Effect.Put(claim.bag, Ops.entry(effect), false));
                 arrived++;
                 if (arrivals.size() > MOST_ARRIVALS) {
                     arrivals.remove();

@@ -14,6 +14,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.ConfigurationCheck;
+import org.rouse.shard.state.Ops;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Nameplate;
 import org.rouse.tuples.Tuple;
@@ -84,12 +85,12 @@ final class SentCommands {
         Effect command = claim.effects.get(0);
         if (claim.effects.size() > 1
                 || !able.test(device)
-                || !tuple.get(0).equals(DeviceLines.entry(command).tuple().get(0))
+                || !tuple.get(0).equals(Ops.entry(command).tuple().get(0))
                 || !Cover.isSmall(tuple.get(1))
                 || DeviceLines.refusal(device, tuple) != null) {
             return null;
         }
-        Entry entry = new Entry(DeviceLines.entry(command).id(), tuple);
+        Entry entry = new Entry(Ops.entry(command).id(), tuple);
         if (command instanceof Effect.Hold hold) {
             return new Effect.Hold(hold.bag(), entry, hold.lasts(), hold.owner(), hold.underHolds(), null);
         }

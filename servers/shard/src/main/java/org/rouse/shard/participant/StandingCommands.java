@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Reason;
@@ -22,7 +21,9 @@ import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
+import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Plan;
+import org.rouse.shard.state.PriorityLayers;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
@@ -133,11 +134,10 @@ public final class StandingCommands {
             return false;
         }
         Tuple command = put.entry().tuple();
-        boolean isOwedAnother = context.state().staged().on(put.bag()).stream()
-                .flatMap(part -> part.getOpsList().stream())
-                .filter(op -> op.getVerb() == Verb.PUT)
-                .map(op -> Protos.tuple(op.getEntry().getTuple()))
-                .anyMatch(owed -> owed.get(0).equals(command.get(0)) && !owed.equals(command));
+        boolean isOwedAnother = Lists.any(
+                context.outputs().get(put).owed(),
+                owed -> owed.op().getVerb() == Verb.PUT
+                        && !PriorityLayers.value(owed.op()).equals(command.get(1)));
         return !isOwedAnother
                 && !(requireNonNull(context.plan().devices().get(put.bag())).hasBacnet()
                         && context.state().device(put.bag()).condition() == Fitness.OVERRIDE);

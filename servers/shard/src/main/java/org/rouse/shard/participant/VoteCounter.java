@@ -16,6 +16,7 @@ import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Lists;
+import org.rouse.shard.state.Ops;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 
@@ -152,7 +153,7 @@ final class VoteCounter {
         for (BagClaim claim : claims.allOn(device)) {
             if (claim.effects.stream()
                     .anyMatch(effect -> !(effect instanceof Effect.Absent)
-                            && DeviceLines.entry(effect).id() == id)) {
+                            && Ops.entry(effect).id() == id)) {
                 withdraw(claim, "the event expired before the decision");
             }
         }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Verb;
 import org.rouse.shard.proto.Fact;
@@ -57,6 +58,12 @@ public record ActuatorHolds(List<Holding> all) {
 
     public static String point(Holding hold) {
         return hold.getOp().getEntry().getTuple().getFields(0).getText();
+    }
+
+    /** As a person is told of it. */
+    public static String named(Op hold) {
+        return "the " + Protos.word(hold.getPriority()) + " hold"
+                + (hold.getOwner().isEmpty() ? "" : " of " + hold.getOwner());
     }
 
     /** The fact that starts a hold's time. */

@@ -420,6 +420,11 @@ public final class DeviceState {
         return holds.all();
     }
 
+    /** Whether no hold or {@code safety} command bears on any of its outputs. */
+    public boolean hasPlainOutputs() {
+        return holds.all().isEmpty() && safetyCommands.isEmpty();
+    }
+
     /** The point's last {@code safety} puts and hold, unless a lesser {@code put} has moved the output since. */
     public List<SafetyCommand> safetyCommands(ValueData point) {
         return safetyCommands.isEmpty()

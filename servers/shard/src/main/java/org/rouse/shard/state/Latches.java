@@ -40,20 +40,6 @@ public final class Latches {
                 : commands.stream().filter(put -> stands(state, device, put)).toList();
     }
 
-    /** The latches that puts which wait after {@code then} are going to make. */
-    public static List<SafetyCommand> owedOn(ShardState state, String device) {
-        List<SafetyCommand> owed = new ArrayList<>(0);
-        for (StagedPart part : state.staged.on(device)) {
-            for (Op op : part.getUrgency() == Urgency.SAFETY ? part.getOpsList() : List.<Op>of()) {
-                if (op.getVerb() == Verb.PUT
-                        && canLatch(state, device, op.getEntry().getTuple())) {
-                    owed.add(command(op, part.getStage().getTxn(), part.getSafetyRule()));
-                }
-            }
-        }
-        return owed;
-    }
-
     /** Call it before the ops are carried out. */
     static void note(ShardState state, List<Op> ops, Urgency urgency, TxnId txn, @Nullable Stage follows, String rule) {
         boolean isSafety = urgency == Urgency.SAFETY;
@@ -132,7 +118,7 @@ public final class Latches {
                 .orElse("");
     }
 
-    private static SafetyCommand command(Op op, TxnId txn, String rule) {
+    public static SafetyCommand command(Op op, TxnId txn, String rule) {
         return SafetyCommand.newBuilder()
                 .setTuple(op.getEntry().getTuple())
                 .setTxn(txn)

@@ -1,11 +1,21 @@
 package org.rouse.shard.state;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
 /** For the path of every firing, where setting a stream up costs several times what going through a short list does. */
 public final class Lists {
     private Lists() {}
+
+    public static <T> List<T> concat(List<T> first, List<T> second) {
+        if (first.isEmpty() || second.isEmpty()) {
+            return first.isEmpty() ? second : first;
+        }
+        List<T> both = new ArrayList<>(first);
+        both.addAll(second);
+        return both;
+    }
 
     public static <T> boolean any(List<T> items, Predicate<? super T> test) {
         for (int index = 0; index < items.size(); index++) {

@@ -11,7 +11,9 @@ import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.matching.Effect;
+import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.Value;
 
 /** Turns effects into the ops that the log stores, and back. */
 public final class Ops {
@@ -61,6 +63,30 @@ public final class Ops {
                         .getTuple()
                         .getFields(0)
                         .equals(earlier.getEntry().getTuple().getFields(0));
+    }
+
+    /** The tuple of an effect other than {@code none}. */
+    public static Entry entry(Effect effect) {
+        Effect eventual = effect.eventual();
+        if (eventual instanceof Effect.Put put) {
+            return put.entry();
+        }
+        return eventual instanceof Effect.Read read
+                ? read.entry()
+                : eventual instanceof Effect.Take take ? take.entry() : ((Effect.Hold) eventual).entry();
+    }
+
+    /** The point that an effect on a device names. */
+    public static String point(Effect effect) {
+        Value name = effect instanceof Effect.Absent absent
+                ? ((Condition.Compare) absent.pattern().conditions().get(0)).operand()
+                : entry(effect).tuple().get(0);
+        return ((Value.Text) name).text();
+    }
+
+    /** The same for a write. */
+    public static String point(Op op) {
+        return op.getEntry().getTuple().getFields(0).getText();
     }
 
     public static boolean writes(Op op) {

@@ -1,0 +1,152 @@
+package org.rouse.shard.outputs;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Stage;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.messages.proto.Verb;
+import org.rouse.shard.participant.WorkKind;
+import org.rouse.shard.proto.Holding;
+import org.rouse.shard.state.Lists;
+import org.rouse.shard.state.PriorityLayers;
+import org.rouse.tuples.DeviceTupleIds;
+
+/**
+ * One output's holds as a transaction will find them and leave them, and whose each is.
+ *
+ * <p>All writes to a device are decided and applied in the order of their claims, so the holds under a part are those of the log and of the
+ * claims ahead of it. A branch falls with any such claim that moves holds. All else that can happen to a hold meanwhile is its end, and no
+ * judgment rests on a hold that can end by itself.
+ */
+final class PlayedHolds {
+    private final Set<Op> own = Collections.newSetFromMap(new IdentityHashMap<>(2));
+
+    /** These may come at any time, or never. */
+    private final List<Op> owed = new ArrayList<>(0);
+
+    private final PriorityLayers layers;
+
+    /**
+     * A follow-up waits for no hold that is only owed, or the stages of two commits could wait for each other. A {@code safety} one sees
+     * those that lesser commits before its own owe, to end them.
+     */
+    PlayedHolds(Output output, Commands commands, WorkKind kind) {
+        PriorityLayers sure = new PriorityLayers();
+        for (Holding hold : output.holds()) {
+            sure.play(hold.getOp());
+            if (hold.getOp().getPriority() == commands.urgency()
+                    && isOfItsCommit(hold.getOp(), output, commands.follows())) {
+                own.add(hold.getOp());
+            }
+        }
+        for (Output.Owed each : output.owed()) {
+            if (kind.isFollowUp() && (!commands.isSafety() || each.part().getUrgency() == Urgency.SAFETY)) {
+                break;
+            }
+            owed.add(each.op());
+        }
+        for (Output.Claimed other : output.claimed()) {
+            if (other.claim().isAhead() && other.op().getStage() == 0 && movesHolds(other.op())) {
+                sure.play(other.op());
+            } else if (other.claim().isAhead() && !kind.isFollowUp()) {
+                owed.add(other.op());
+            }
+        }
+        owed.removeIf(op -> !movesHolds(op));
+        layers = owed.isEmpty() ? sure : sure.perhapsAfter(owed);
+    }
+
+    /** Takes any op of the transaction's own, and says whether that has ended a hold. */
+    boolean play(Op op) {
+        if (!movesHolds(op)) {
+            return false;
+        }
+        own.add(op);
+        return layers.play(op);
+    }
+
+    /** The lowest first. */
+    List<Op> all() {
+        return layers.all();
+    }
+
+    /** The holds that a {@code safety} put ends. The lowest comes first, so that the output moves once. */
+    List<Op> belowSafety() {
+        return all().stream()
+                .filter(hold -> hold.getPriority() != Urgency.SAFETY)
+                .toList();
+    }
+
+    /** The holds that keep the output now, or will as timed ones end. */
+    Stream<Op> keepers() {
+        return layers.reachable().stream().filter(hold -> !isOwed(hold));
+    }
+
+    /**
+     * Another's hold that may keep the output of a put or a hold, which has been played, at another value: now, or as timed holds end.
+     * A put under an untimed hold of its own transaction is not meant to show until some later commit. In a later stage, that hold is.
+     */
+    @Nullable
+    Op maskOf(Op played, boolean isStaged) {
+        List<Op> covers = all().stream()
+                .filter(hold -> own.contains(hold) && hold.getLastsMs() == 0)
+                .toList();
+        boolean isCovered = played.getVerb() == Verb.PUT && !covers.isEmpty();
+        Op command = isCovered ? covers.get(covers.size() - 1) : played;
+        if (isCovered ? !isStaged : command.getVerb() == Verb.HOLD && !all().contains(command)) {
+            return null;
+        }
+        return layers.reachable().stream()
+                .takeWhile(hold -> !hold.equals(command))
+                .filter(hold -> !own.contains(hold) && !agree(hold, command))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Another's hold that keeps the output now, or after a put once the transaction's own holds have ended; unless it has the op's value. */
+    @Nullable
+    Op keeperOf(Op op) {
+        List<Op> passing = all().stream()
+                .filter(hold ->
+                        isOwed(hold) || (op.getVerb() == Verb.PUT && own.contains(hold) && hold.getLastsMs() > 0))
+                .toList();
+        return layers.reachableWithout(passing).stream()
+                .findFirst()
+                .filter(top -> !own.contains(top) && (op.getVerb() == Verb.RELEASE || !agree(top, op)))
+                .orElse(null);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isOwed(Op hold) {
+        return Lists.any(owed, op -> op == hold);
+    }
+
+    /**
+     * Whether a follow-up's own commit made the hold. An owed op has the number of its commit's part in its id, and as its own number
+     * that of the last stage which held its output. Another's hold of the same priority between the two lies beneath that one.
+     */
+    private static boolean isOfItsCommit(Op hold, Output output, @Nullable Stage follows) {
+        return follows != null
+                && Lists.any(
+                        output.owed(),
+                        owed -> owed.part().getStage().equals(follows)
+                                && hold.getNumber()
+                                        >= DeviceTupleIds.partNumber(
+                                                owed.op().getEntry().getId())
+                                && hold.getNumber() <= owed.op().getNumber());
+    }
+
+    private static boolean movesHolds(Op op) {
+        return op.getVerb() == Verb.HOLD || op.getVerb() == Verb.RELEASE;
+    }
+
+    private static boolean agree(Op one, Op other) {
+        return one.getEntry().getTuple().equals(other.getEntry().getTuple());
+    }
+}

@@ -1,0 +1,247 @@
+package org.rouse.shard.participant;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Urgency;
+import org.rouse.rules.matching.Effect;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.outputs.BuildingOutputs;
+import org.rouse.shard.outputs.Claim;
+import org.rouse.shard.outputs.Commands;
+import org.rouse.shard.outputs.Judge;
+import org.rouse.shard.outputs.Judgment;
+import org.rouse.shard.proto.Advance;
+import org.rouse.shard.proto.Dropped;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Prepared;
+import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.Ops;
+
+/** Puts branches before the {@link Judge}, as they bind and again with their votes, and carries out what it says. */
+final class BranchGuard {
+    private final LeaderContext context;
+    private final BagClaims claims;
+    private final Reachability reach;
+    private final PointReservations reservations;
+    private final StandingCommands standingCommands;
+    private final BiConsumer<Branch, Progress> stop;
+
+    /** The step as it is to be claimed, or why the branch stops. */
+    record Reviewed(List<Effect> step, @Nullable Progress stop) {}
+
+    BranchGuard(
+            LeaderContext context,
+            BagClaims claims,
+            Reachability reach,
+            PointReservations reservations,
+            BiConsumer<Branch, Progress> stop) {
+        this.context = context;
+        this.claims = claims;
+        this.reach = reach;
+        this.reservations = reservations;
+        standingCommands = new StandingCommands(context, claims, reach);
+        this.stop = stop;
+    }
+
+    /** Judges a step beside what the branch has. After the votes the step is empty. */
+    Reviewed review(Branch branch, List<Effect> step, Collection<Effect> standing) {
+        branch.tied |= branch.request.getTied();
+        Judgment judgment = Judge.judge(outputs(branch), commands(branch, step), branch.kind);
+        if (!(judgment instanceof Judgment.Allow allow)) {
+            return new Reviewed(step, stopFor(branch, (Judgment.Objection) judgment));
+        }
+        boolean isExposed = allow.isExposed() && context.clusterVersion() >= 6;
+        // The next leader may be the one to hear of the commit, so a promise that lacks any of this is made again.
+        branch.promised &= allow.exemptions().equals(branch.exemptions) && isExposed == branch.exposed;
+        branch.exemptions = allow.exemptions();
+        branch.exposed = isExposed;
+        branch.safetyRule = branch.request.getSafetyRule();
+        Progress lag = AggregateReads.objection(branch, step, context);
+        return new Reviewed(allow.step(), lag != null ? lag : standingCommands.objection(branch, standing));
+    }
+
+    /** The branch's ops for its outcome. */
+    List<Op> ops(Branch branch) {
+        return Judge.noted(outputs(branch), commands(branch, List.of()), branch.kind, branch.ops());
+    }
+
+    /** The parts that must not be carried out, of a branch whose home committed it before hearing that it had been recalled. */
+    List<Dropped> withheld(Branch branch) {
+        Prepared promise = branch.exposed ? context.state().prepared(branch.txn) : null;
+        if (promise == null || !promise.getOvertaken()) {
+            return List.of();
+        }
+        return overtaken(branch).entrySet().stream()
+                .map(part -> Dropped.newBuilder()
+                        .setDevice(part.getKey())
+                        .setNumber(
+                                requireNonNull(branch.claims.get(part.getKey())).number())
+                        .setWallUs(context.loop().wallUs())
+                        .setCertain(true)
+                        .setWhy(overtakenWords(part.getValue()))
+                        .build())
+                .toList();
+    }
+
+    /** Raises the alarms of the branch's judgment, in the entry of its commit. */
+    void committed(Branch branch) {
+        for (BagClaim claim : branch.claims.values()) {
+            for (Effect effect : claim.movesHolds ? claim.effects : List.<Effect>of()) {
+                if (effect instanceof Effect.Hold release && release.preempts() != null) {
+                    raise(
+                            "hold-ended",
+                            claim.bag,
+                            "a safety put has ended " + ActuatorHolds.named(Ops.op(release, 0, branch.urgency)) + " on "
+                                    + Ops.point(release) + "; the device's history has the commit");
+                }
+            }
+        }
+        for (String interlock : branch.exemptions) {
+            raise(
+                    "exempted",
+                    interlock,
+                    "the exempt rule " + branch.safetyRule + " has given a command that this interlock forbids");
+        }
+        if (!branch.exemptions.isEmpty()) {
+            claimants(context.plan().interlocks().all().stream()
+                            .filter(interlock -> branch.exemptions.contains(interlock.name()))
+                            .flatMap(interlock -> interlock.devices().stream()))
+                    .forEach(this::recall);
+        }
+    }
+
+    /** Takes back the word of a branch that only waits for other shards, if an exempt commit has made it unsafe since it was judged. */
+    private void recall(Branch branch) {
+        boolean waits =
+                branch.prepared || (branch.reachedGoal && branch.wantsVotes() && !branch.request.getCommandsFollow());
+        Map<String, String> unsafe = waits ? overtaken(branch) : Map.of();
+        Prepared promise = context.state().prepared(branch.txn);
+        if (!unsafe.isEmpty() && promise != null && promise.getExposed() && !promise.getOvertaken()) {
+            context.log()
+                    .record(Fact.newBuilder().setPrepared(promise.toBuilder().setOvertaken(true)));
+        }
+        unsafe.forEach((device, interlock) -> stopSoon(branch, branch.lost(device, overtakenWords(interlock))));
+    }
+
+    private Map<String, String> overtaken(Branch branch) {
+        return Judge.overtaken(outputs(branch), commands(branch, List.of()), branch.kind);
+    }
+
+    private static String overtakenWords(String interlock) {
+        return "an exempt rule has made it unsafe under the interlock " + interlock;
+    }
+
+    private Progress stopFor(Branch branch, Judgment.Objection objection) {
+        Judgment.Cause cause = objection.cause();
+        boolean waits = objection instanceof Judgment.Wait;
+        Progress.Builder why = branch.progress(waits ? Progress.Status.UNREADY : Progress.Status.FAILED)
+                .setReason(Reason.NOK)
+                .setBag(objection.bag())
+                .setDetail(objection.words());
+        if (cause instanceof Judgment.Plain plain) {
+            return (switch (plain) {
+                        case HOLD -> why.setHeld(true);
+                        case LATE_HOLD -> why.setStatus(Progress.Status.LOST).setReason(Reason.DEADLINE);
+                        case SAFETY_COMMAND, SPENT_STAGE -> why.setReason(Reason.DEADLINE);
+                        case ROOM -> waits ? why.setStatus(Progress.Status.UNMET) : why;
+                    })
+                    .build();
+        }
+        if (cause instanceof Judgment.Latched latched) {
+            return why.setHeld(waits).addAllLatchedBy(latched.commits()).build();
+        }
+        if (cause instanceof Judgment.Kept kept) {
+            reservations.queue(branch, kept.effect());
+            return why.setReason(Reason.DEADLINE).build();
+        }
+        Judgment.Interlocked interlock = (Judgment.Interlocked) cause;
+        interlock
+                .unheard()
+                .forEach(device ->
+                        reach.probe(requireNonNull(context.plan().devices().get(device)), branch.urgency));
+        for (Branch other : claimants(interlock.contested().stream())) {
+            if (other.urgency != Urgency.SAFETY && !other.prepared) {
+                stopSoon(
+                        other,
+                        other.stop(
+                                Progress.Status.UNREADY,
+                                Reason.DEADLINE,
+                                interlock.mover(),
+                                "it gave way to a safety transaction"));
+            }
+        }
+        return why.setHeld(true).setInterlock(interlock.name()).build();
+    }
+
+    private void stopSoon(Branch branch, Progress why) {
+        context.agenda().soon(() -> stop.accept(branch, why));
+    }
+
+    private List<Branch> claimants(Stream<String> devices) {
+        return devices.flatMap(device -> claims.on(device).stream())
+                .map(claim -> claim.branch)
+                .distinct()
+                .toList();
+    }
+
+    private void raise(String kind, String subject, String text) {
+        context.log()
+                .record(Fact.newBuilder()
+                        .setRaised(Alarm.newBuilder()
+                                .setKind(kind)
+                                .setSubject(subject)
+                                .setText(text)
+                                .setSinceUs(context.loop().wallUs())));
+    }
+
+    private static Commands commands(Branch branch, List<Effect> step) {
+        List<Effect> bound = new ArrayList<>();
+        for (BagClaim claim : branch.claims.values()) {
+            if (!claim.reader) {
+                bound.addAll(claim.effects);
+            }
+        }
+        bound.addAll(branch.standing);
+        Advance request = branch.request;
+        return new Commands(
+                bound,
+                step,
+                branch.urgency,
+                branch.prepared ? branch.safetyRule : request.getSafetyRule(),
+                branch.follows,
+                request.getResetsList(),
+                request.getTied(),
+                !request.getCommandsFollow(),
+                !request.getNeverHeld());
+    }
+
+    private BuildingOutputs outputs(Branch branch) {
+        return new BuildingOutputs(context.state(), context.steadyUs(), new BuildingOutputs.Claims() {
+            @Override
+            public List<Claim> on(String bag) {
+                return claims.ofOthers(branch, bag);
+            }
+
+            @Override
+            public long partNumber(String device) {
+                return claims.partNumber(branch.claims.get(device), device);
+            }
+
+            @Override
+            public long answeredUs(String device) {
+                return reach.answeredUs(device);
+            }
+        });
+    }
+}
