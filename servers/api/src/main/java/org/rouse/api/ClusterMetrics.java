@@ -30,6 +30,15 @@ final class ClusterMetrics {
         page.family(
                 "rouse_failures_to_spare", "gauge", "How many more coordinators may fail with every building going on");
         page.sample(cluster.margin().failuresToSpare());
+        page.family("rouse_site_failures_to_spare", "gauge", "The same for each site that is in reach");
+        for (ClusterStatus.Site site : cluster.margin().sites()) {
+            Integer spare = site.failuresToSpare();
+            if (spare != null) {
+                page.sample(spare, "site", site.name());
+            }
+        }
+        page.family("rouse_coordinator_disk_slow", "gauge", "Whether its disk is too slow to count as a spare");
+        cluster.coordinators().forEach(node -> page.sample(node.slowDisk() ? 1 : 0, "coordinator", node.name()));
         page.family("rouse_building_up", "gauge", "Whether the building has a leader that answered");
         Map<String, ShardStatus> led = new LinkedHashMap<>();
         for (ClusterStatus.Building building : cluster.buildings()) {

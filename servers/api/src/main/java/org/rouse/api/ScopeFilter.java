@@ -164,7 +164,8 @@ final class ScopeFilter {
                                         overlapping(room.stops()),
                                         room.stopsCatalog(),
                                         room.outOfReach()))
-                                .toList()));
+                                .toList(),
+                        margin.sites()));
     }
 
     ShardStatus status(String building, ShardStatus status) {

@@ -188,6 +188,7 @@ final class Views {
             json.writeStringField("name", node.name());
             place(json, node.place());
             json.writeBooleanField("up", node.up());
+            json.writeBooleanField("slow_disk", node.slowDisk());
             json.writeBooleanField("leaving", node.leaving());
             json.writeNumberField("replicas", node.replicas());
             json.writeNumberField("leads", node.leads());
@@ -195,6 +196,10 @@ final class Views {
                     "safe_to_restart", status.margin().safeToRestart().contains(node.name()));
             JsonWriter.textOrNull(json, "url", node.apiUrl());
             JsonWriter.textOrNull(json, "release", node.release());
+        });
+        JsonWriter.objects(json, "sites", status.margin().sites(), site -> {
+            JsonWriter.textOrNull(json, "name", site.name());
+            json.writeObjectField("failures_to_spare", site.failuresToSpare());
         });
         JsonWriter.objects(json, "rooms", status.margin().rooms(), room -> {
             place(json, room.place());

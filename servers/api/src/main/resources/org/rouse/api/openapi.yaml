@@ -1279,11 +1279,17 @@ components:
         failures_to_spare: {type: integer, description: How many more coordinators may fail with every shard going on.}
         coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
         buildings: {type: array, items: {$ref: "#/components/schemas/Building"}}
+        sites: {type: array, items: {$ref: "#/components/schemas/SiteMargin"}}
         rooms: {type: array, items: {$ref: "#/components/schemas/Room"}}
         former_buildings:
           type: array
           items: {type: string}
           description: Those that only an earlier site had. Each keeps its history, and is among the buildings while it has an alarm to acknowledge.
+    SiteMargin:
+      type: object
+      properties:
+        name: {type: string, nullable: true, description: Null for the data centres.}
+        failures_to_spare: {type: integer, nullable: true, description: Counting only what this site keeps. Null if it is out of reach.}
     Room:
       type: object
       description: A machine room that the cluster file names.
@@ -1300,6 +1306,7 @@ components:
         site: {type: string, nullable: true, description: Null in the data centres.}
         room: {type: string, nullable: true}
         up: {type: boolean}
+        slow_disk: {type: boolean, description: Its disk is too slow to count as a spare.}
         leaving: {type: boolean}
         replicas: {type: integer}
         leads: {type: integer}

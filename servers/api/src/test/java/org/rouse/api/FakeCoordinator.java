@@ -154,13 +154,13 @@ final class FakeCoordinator implements Coordinator {
                 1,
                 3,
                 name(),
-                List.of(new ClusterStatus.Node(name(), Place.UNSTATED, true, false, 2, 1, "", "0.2.0")),
+                List.of(new ClusterStatus.Node(name(), Place.UNSTATED, true, false, false, 2, 1, "", "0.2.0")),
                 List.of(
                         new ClusterStatus.Building("b1", "", false, false, List.of(name()), led, ""),
                         new ClusterStatus.Building(
                                 "b2", "", false, false, List.of(name()), reachesB2 ? led : null, "a majority")),
                 formerBuildings(),
-                new ClusterStatus.Margin(1, 0, List.of(), List.of())));
+                new ClusterStatus.Margin(1, 0, List.of(), List.of(), List.of(new ClusterStatus.Site("", 0)))));
     }
 
     @Override

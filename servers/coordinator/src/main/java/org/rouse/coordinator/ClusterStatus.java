@@ -23,8 +23,13 @@ public record ClusterStatus(
      * @param failuresToSpare how many more coordinators may fail with every shard, and the catalog, going on
      * @param safeToRestart the coordinators of which any one may be restarted without stopping a shard
      * @param rooms the machine rooms that the cluster file names
+     * @param sites the places that keep a shard or the catalog
      */
-    public record Margin(int replicas, int failuresToSpare, List<String> safeToRestart, List<Room> rooms) {}
+    public record Margin(
+            int replicas, int failuresToSpare, List<String> safeToRestart, List<Room> rooms, List<Site> sites) {}
+
+    /** How many more of one site's coordinators may fail, or null if it is out of reach. The data centres' name is empty. */
+    public record Site(String name, @Nullable Integer failuresToSpare) {}
 
     /** A machine room, and what serves now and would stop if it were lost: these buildings, and perhaps the catalog. That is unknown for a room that is {@code outOfReach}. */
     public record Room(
@@ -35,6 +40,7 @@ public record ClusterStatus(
             String name,
             Place place,
             boolean up,
+            boolean slowDisk,
             boolean leaving,
             int replicas,
             int leads,

@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The watch on free space. Each node measures its own disk and tells of it in its heartbeats. The alarm belongs to the first building
+ * The watch on free space and on slow disks. Each node measures its own disk and tells of it in its heartbeats. The alarm belongs to the first building
  * that the node holds, whose leader hears from it whatever else is cut off.
  */
 final class DiskAlarms {
@@ -31,6 +31,7 @@ final class DiskAlarms {
     private final Disk disk;
     private final Executor background;
     private final Map<String, Shortage> shortages = new TreeMap<>();
+    private final Map<String, Alarm> slowDisks = new TreeMap<>();
     private final Map<String, Heartbeat> lastHeard = new TreeMap<>();
     private volatile Disk.Space own = new Disk.Space(0, 0);
     private volatile Map<String, List<Alarm>> byBuilding = Map.of();
@@ -96,15 +97,30 @@ final class DiskAlarms {
             Heartbeat beat = hostedGroups.heartbeat(seat.getNode());
             if (beat != null) {
                 lastHeard.put(seat.getNode(), beat);
+                slowDisks.compute(
+                        seat.getNode(),
+                        (node, before) -> !beat.getDiskSlow() && !beat.getDiskHangs()
+                                ? null
+                                : before != null ? before : slowDisk(node));
             }
         }
         heard().forEach(usage -> shortages.compute(usage.node(), (node, before) -> judge(usage, before)));
-        shortages.keySet().removeIf(node -> directory.getCoordinatorsList().stream()
-                .noneMatch(seat -> seat.getNode().equals(node)));
+        Set<String> seated =
+                directory.getCoordinatorsList().stream().map(Seat::getNode).collect(Collectors.toSet());
+        shortages.keySet().retainAll(seated);
+        slowDisks.keySet().retainAll(seated);
         shortOfSpace = Set.copyOf(shortages.keySet());
-        byBuilding = shortages.values().stream()
-                .map(Shortage::alarm)
+        byBuilding = Stream.concat(shortages.values().stream().map(Shortage::alarm), slowDisks.values().stream())
                 .collect(Collectors.groupingBy(alarm -> buildingOf(alarm.getSubject(), directory)));
+    }
+
+    private Alarm slowDisk(String node) {
+        return NodeAlarms.alarm(
+                "disk-slow",
+                node,
+                "its disk keeps taking 100 ms or more to sync, so it is no spare: rules would be late if its buildings needed it."
+                        + " Mend or replace the disk before restarting another coordinator",
+                hostedGroups.loop().wallUs());
     }
 
     private void makeRoom() {

@@ -399,6 +399,11 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
     }
 
     @Override
+    public boolean diskIsSlow() {
+        return disk.isSlow();
+    }
+
+    @Override
     public List<Leaderless> leaderless() {
         return groups.stream().filter(Group::isLeaderless).map(Group::logEnd).toList();
     }

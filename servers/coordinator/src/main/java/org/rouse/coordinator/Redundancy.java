@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.proto.Directory;
@@ -20,7 +21,10 @@ import org.rouse.coordinator.proto.Lead;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Seat;
 
-/** How many coordinators the cluster could lose just now, going by what each group's leader says of its voters. */
+/**
+ * How many coordinators the cluster could lose just now, going by what each group's leader says of its voters. A voter with a slow disk
+ * keeps its group alive, but is no spare.
+ */
 public final class Redundancy {
     /** The groups with no leader, or with one that vouches for no majority. */
     private final List<Placement> stalled = new ArrayList<>();
@@ -33,15 +37,21 @@ public final class Redundancy {
     /** The nodes that are up, in groups that have no more up than they need. */
     private final Set<String> lastUp = new HashSet<>();
 
-    /** {@code whole} are those of the ready that have all of the history too. */
-    private record Voters(String group, int majority, List<String> ready, List<String> whole) {
+    /** {@code whole} are those of the ready that have all of the history too, and {@code quick} those whose disks are not slow. */
+    private record Voters(Placement group, int majority, List<String> ready, List<String> whole, List<String> quick) {
         boolean needs(String node) {
             List<String> keepers = whole.isEmpty() ? ready : whole;
-            return (ready.contains(node) && spare() < 1) || (keepers.contains(node) && whole.size() <= majority);
+            return (ready.contains(node) && spare() < 1)
+                    || (quick.contains(node) && quickSpare() < 1)
+                    || (keepers.contains(node) && whole.size() <= majority);
         }
 
         int spare() {
             return ready.size() - majority;
+        }
+
+        int quickSpare() {
+            return Math.max(0, quick.size() - majority);
         }
     }
 
@@ -66,7 +76,7 @@ public final class Redundancy {
                 lastUp.addAll(up);
             }
             Lead lead = leads.get(group.getGroup());
-            Voters voters = lead == null ? null : voters(lead, staying);
+            Voters voters = lead == null ? null : voters(group, lead, staying);
             if (voters == null || voters.spare() < 0) {
                 stalled.add(group);
             } else {
@@ -79,14 +89,17 @@ public final class Redundancy {
                 || leads.values().stream().anyMatch(Lead::getCounting);
     }
 
-    private static Voters voters(Lead lead, Map<String, Heartbeat> staying) {
+    private static Voters voters(Placement group, Lead lead, Map<String, Heartbeat> staying) {
         List<String> ready =
                 lead.getReadyList().stream().filter(staying::containsKey).toList();
         List<String> whole = ready.stream()
                 .filter(node ->
                         !requireNonNull(staying.get(node)).getCopyingList().contains(lead.getGroup()))
                 .toList();
-        return new Voters(lead.getGroup(), lead.getVotersCount() / 2 + 1, ready, whole);
+        List<String> quick = ready.stream()
+                .filter(node -> !requireNonNull(staying.get(node)).getDiskSlow())
+                .toList();
+        return new Voters(group, lead.getVotersCount() / 2 + 1, ready, whole, quick);
     }
 
     /** Whether the figures may be too low only because a group is between two leaders. */
@@ -94,10 +107,13 @@ public final class Redundancy {
         return changingLeader;
     }
 
-    /** Whichever nodes they hit. */
-    int failuresToSpare() {
-        return stalled.isEmpty() && staying.keySet().stream().noneMatch(this::isTheOnlyBridge)
-                ? led.stream().mapToInt(Voters::spare).min().orElse(0)
+    /** With these groups going on, whichever nodes the failures hit. */
+    int failuresToSpare(Predicate<Placement> groups) {
+        List<Voters> such =
+                led.stream().filter(voters -> groups.test(voters.group)).toList();
+        return stalled.stream().noneMatch(groups)
+                        && staying.keySet().stream().noneMatch(node -> isTheOnlyBridge(node, such))
+                ? such.stream().mapToInt(Voters::quickSpare).min().orElse(0)
                 : 0;
     }
 
@@ -105,7 +121,7 @@ public final class Redundancy {
     List<String> stoppedWithout(Collection<String> nodes) {
         return led.stream()
                 .filter(voters -> voters.ready.stream().filter(nodes::contains).count() > voters.spare())
-                .map(Voters::group)
+                .map(voters -> voters.group.getGroup())
                 .toList();
     }
 
@@ -120,13 +136,13 @@ public final class Redundancy {
     boolean isSafeToRestart(String node) {
         return stalled.stream().noneMatch(group -> group.getHoldersList().contains(node))
                 && led.stream().noneMatch(voters -> voters.needs(node))
-                && !isTheOnlyBridge(node);
+                && !isTheOnlyBridge(node, led);
     }
 
     /** Whether some group would be left with no voter that reaches a majority. */
-    private boolean isTheOnlyBridge(String node) {
+    private boolean isTheOnlyBridge(String node, List<Voters> groups) {
         return isAnyLinkCut
-                && led.stream().anyMatch(voters -> {
+                && groups.stream().anyMatch(voters -> {
                     List<String> rest = voters.ready.stream()
                             .filter(voter -> !voter.equals(node))
                             .toList();

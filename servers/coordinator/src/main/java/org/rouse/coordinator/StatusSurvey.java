@@ -132,6 +132,7 @@ final class StatusSurvey {
                     node,
                     Places.of(seat),
                     beat != null && !beat.getDiskHangs(),
+                    beat != null && beat.getDiskSlow(),
                     seat.getLeaving(),
                     (int) replicas,
                     (int) leads,
@@ -161,12 +162,35 @@ final class StatusSurvey {
         boolean canConnect = !hostedGroups.alarms().hasAnExpiredCoordinator();
         return new ClusterStatus.Margin(
                 directory.getCatalog().getWantedCount(),
-                redundancy.failuresToSpare(),
+                redundancy.failuresToSpare(group -> true),
                 directory.getCoordinatorsList().stream()
                         .map(Seat::getNode)
                         .filter(node -> canConnect && redundancy.isSafeToRestart(node))
                         .toList(),
-                rooms(redundancy));
+                rooms(redundancy),
+                sites(redundancy));
+    }
+
+    private List<ClusterStatus.Site> sites(Redundancy redundancy) {
+        Set<String> heard = sitesHeard();
+        return Directories.placements(directory).stream()
+                .map(Placement::getSite)
+                .distinct()
+                .sorted()
+                .map(site -> new ClusterStatus.Site(
+                        site,
+                        heard.contains(site)
+                                ? redundancy.failuresToSpare(
+                                        group -> group.getSite().equals(site))
+                                : null))
+                .toList();
+    }
+
+    private Set<String> sitesHeard() {
+        return directory.getCoordinatorsList().stream()
+                .filter(seat -> hostedGroups.heartbeat(seat.getNode()) != null)
+                .map(seat -> Places.of(seat).site())
+                .collect(Collectors.toSet());
     }
 
     private List<ClusterStatus.Room> rooms(Redundancy redundancy) {
@@ -176,10 +200,7 @@ final class StatusSurvey {
                 .forEach(seat -> nodesByRoom
                         .computeIfAbsent(Places.of(seat), room -> new ArrayList<>())
                         .add(seat.getNode()));
-        Set<String> heard = directory.getCoordinatorsList().stream()
-                .filter(seat -> hostedGroups.heartbeat(seat.getNode()) != null)
-                .map(seat -> Places.of(seat).site())
-                .collect(Collectors.toSet());
+        Set<String> heard = sitesHeard();
         List<ClusterStatus.Room> rooms = new ArrayList<>();
         nodesByRoom.forEach((room, nodes) -> {
             List<String> stops = redundancy.stoppedWithout(nodes);

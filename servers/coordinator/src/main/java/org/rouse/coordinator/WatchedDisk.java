@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.rouse.replication.disk.Disk;
 
-/** A disk that can tell when it has stopped finishing its changes. Such a disk reports no failure, and its node goes on answering. */
+/** A disk that can tell when it has become slow, or has stopped finishing its changes. Such a disk reports no failure, and its node goes on answering. */
 final class WatchedDisk implements Disk {
     private static final long PATIENCE_US = 5_000_000;
 
@@ -19,6 +19,7 @@ final class WatchedDisk implements Disk {
 
     private final Disk disk;
     private final LongSupplier nowUs;
+    private final SyncTimes syncTimes = new SyncTimes();
     private final Backlog log = new Backlog();
     private final Backlog bulk = new Backlog();
 
@@ -27,18 +28,21 @@ final class WatchedDisk implements Disk {
         private long waitingBytes;
         private long movedUs;
 
-        synchronized Done add(long bytes, Done done) {
+        synchronized Done add(long bytes, boolean isTimed, Done done) {
             waitingBytes += bytes;
             if (changes++ == 0) {
                 movedUs = nowUs.getAsLong();
             }
             return failure -> {
-                remove(bytes);
+                remove(bytes, isTimed);
                 done.finished(failure);
             };
         }
 
-        private synchronized void remove(long bytes) {
+        private synchronized void remove(long bytes, boolean isTimed) {
+            if (isTimed) {
+                syncTimes.add(nowUs.getAsLong() - movedUs, bytes, nowUs.getAsLong());
+            }
             waitingBytes -= bytes;
             changes--;
             movedUs = nowUs.getAsLong();
@@ -64,10 +68,15 @@ final class WatchedDisk implements Disk {
         return log.isStuck() || bulk.isStuck();
     }
 
+    /** Whether commits that needed this disk would be late. Any thread may ask. */
+    boolean isSlow() {
+        return syncTimes.isSlow();
+    }
+
     /** A node at rest writes nothing that could hang. Deleting a file that is not there syncs the folder. */
     void probeIfIdle(Done done) {
         if (log.isIdle() && bulk.isIdle()) {
-            delete(Lane.BULK, "probe", done);
+            disk.delete(Lane.BULK, "probe", bulk.add(0, true, done));
         }
     }
 
@@ -107,7 +116,7 @@ final class WatchedDisk implements Disk {
         for (ByteBuffer piece : bytes) {
             size += piece.remaining();
         }
-        disk.append(lane, file, bytes, backlog(lane).add(size, done));
+        disk.append(lane, file, bytes, backlog(lane).add(size, lane == Lane.LOG, done));
     }
 
     @Override
@@ -117,7 +126,7 @@ final class WatchedDisk implements Disk {
 
     @Override
     public void delete(Lane lane, String file, Done done) {
-        disk.delete(lane, file, backlog(lane).add(0, done));
+        disk.delete(lane, file, backlog(lane).add(0, false, done));
     }
 
     private Backlog backlog(Lane lane) {

@@ -71,6 +71,26 @@ class PlacesTest {
     }
 
     @Test
+    void failuresToSpareAreCountedForEachSite() {
+        TestOperator operator = new TestOperator(TWO_SITES, Sites.kept(Sites.of(3, ""), "b2,north,\nb3,south,"));
+        operator.waitS(10);
+        operator.cluster.disk(4).setSyncUs(500_000);
+        operator.waitS(20);
+        assertThat(operator.cluster.status(1).margin().sites())
+                .extracting(ClusterStatus.Site::failuresToSpare)
+                .containsExactly(1, 0, 1);
+
+        operator.cluster.linesDown.add("south");
+        operator.waitS(10);
+
+        assertThat(operator.cluster.status(1).margin().sites())
+                .containsExactly(
+                        new ClusterStatus.Site("", 1),
+                        new ClusterStatus.Site("north", 0),
+                        new ClusterStatus.Site("south", null));
+    }
+
+    @Test
     void roomsThatARunningClusterIsGivenSpreadItsReplicas() {
         TestOperator operator = new TestOperator(6, 3, 14);
         for (int node = 1; node <= 6; node++) {

@@ -70,7 +70,7 @@ class RedundancyTest {
                 directory.build(), node -> requireNonNull(beats.get(node)).build());
 
         assertThat(beats.keySet()).allMatch(node -> redundancy.isSafeToRestart(node) != node.equals(name(bridge)));
-        assertThat(redundancy.failuresToSpare()).isEqualTo(bridge == 0 ? 1 : 0);
+        assertThat(redundancy.failuresToSpare(group -> true)).isEqualTo(bridge == 0 ? 1 : 0);
     }
 
     @Test
@@ -85,7 +85,7 @@ class RedundancyTest {
 
         Redundancy redundancy = new Redundancy(directory.build(), node -> beat);
 
-        assertThat(redundancy.failuresToSpare()).isZero();
+        assertThat(redundancy.failuresToSpare(group -> true)).isZero();
         assertThat(voters).noneMatch(redundancy::isSafeToRestart);
     }
 }

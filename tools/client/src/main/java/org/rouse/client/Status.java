@@ -20,6 +20,7 @@ public record Status(
         int replicas,
         int failuresToSpare,
         List<Coordinator> coordinators,
+        @Nullable List<Site> sites,
         List<Room> rooms,
         List<Building> buildings,
         @Nullable List<String> formerBuildings) {
@@ -81,6 +82,7 @@ public record Status(
                 replicas,
                 failuresToSpare,
                 coordinators,
+                sites,
                 rooms,
                 filled,
                 formerBuildings);
@@ -89,6 +91,9 @@ public record Status(
     private long leaderless() {
         return buildings.stream().filter(building -> building.leader == null).count();
     }
+
+    /** How many more of one site's coordinators may fail, or null if it is out of reach. The data centres have no name. */
+    public record Site(@Nullable String name, @Nullable Integer failuresToSpare) {}
 
     /** A machine room, and what serves now and would stop if it were lost. That is null if its site is out of reach. */
     public record Room(
@@ -104,6 +109,7 @@ public record Status(
             @Nullable String site,
             @Nullable String room,
             boolean up,
+            boolean slowDisk,
             boolean leaving,
             int replicas,
             int leads,

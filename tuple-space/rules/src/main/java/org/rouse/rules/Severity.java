@@ -13,7 +13,7 @@ public enum Severity {
             "blocked disk-full error expired halted interlock locked-reading missed paused radio unguarded unheard unserved"),
     HIGH("apart dropped exempted in-doubt limit overdue raised safety slow-gateway stale-vote too-slow unworkable"),
     MEDIUM(
-            "backup crowded discarded fault handover hold-ended kept latched mismatch no-backup orphan outdated overflow override protocol range repeat silent skipped throttled waiting"),
+            "backup crowded discarded disk-slow fault handover hold-ended kept latched mismatch no-backup orphan outdated overflow override protocol range repeat silent skipped throttled waiting"),
     LOW("battery disabled disk-low expiring history-full low-battery mixed-releases out-of-service settings");
 
     private static final Set<String> WIDE_KINDS = Set.of("halted", "paused", "unserved", "radio", "unheard");

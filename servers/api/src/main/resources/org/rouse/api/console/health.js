@@ -96,10 +96,15 @@ export const health = {
             table(cellColumns, steady(view.memory, cells.rows, cell => cell.name), nothingListed(cells, noCells()), 'steady')),
           card('Coordinators', table([
             ['Name', node => node.name === status.node ? node.name : consoleLink(node.name, node.url)],
-            ['State', node => [badge(node.up ? 'up' : 'down'), node.leaving && badge('leaving')]],
+            ['State', node => [badge(node.up ? 'up' : 'down'), node.slow_disk && badge('disk-slow'), node.leaving && badge('leaving')]],
             ['Leads', node => outOf(node.leads, node.replicas), 'number'],
             ['Safe to restart', node => node.safe_to_restart ? 'yes' : tag('span', {class: 'short'}, 'no')],
-          ], status.coordinators, 'None is known yet.')))),
+          ], status.coordinators, 'None is known yet.')),
+          status.sites?.length > 1 && card('Sites', table([
+            ['Site', site => site.name ?? 'the data centres'],
+            ['Failures to spare', ({failures_to_spare: spare}) => spare === null ? badge('out-of-reach', 'bad')
+              : spare === 0 ? tag('span', {class: 'short'}, '0') : count(spare), 'number'],
+          ], status.sites, '')))),
       txn && card(['A recent transaction: ', link('timeline', txn.txn)], drawTimeline(txn)),
       missing(waits),
     ];

@@ -108,6 +108,8 @@ public final class NodeHeartbeats {
 
         boolean diskHangs();
 
+        boolean diskIsSlow();
+
         Disk.Space diskSpace();
 
         List<Leaderless> leaderless();
@@ -465,7 +467,7 @@ public final class NodeHeartbeats {
             LOG.info("{}'s disk is writing again.", self);
         }
         diskHung = hangs;
-        own.setDiskHangs(hangs).setSlow(own.getSlow() || hangs);
+        own.setDiskHangs(hangs).setDiskSlow(node.diskIsSlow()).setSlow(own.getSlow() || hangs);
         Disk.Space space = node.diskSpace();
         own.setDiskFreeMib(space.freeBytes() >> 20).setDiskTotalMib(space.totalBytes() >> 20);
     }

@@ -61,6 +61,7 @@ final class LoggedAlarms {
             Map.entry("expired", SOON_US),
             Map.entry("disk-low", SOON_US),
             Map.entry("disk-full", SOON_US),
+            Map.entry("disk-slow", SOON_US),
             Map.entry("mixed-releases", SOON_US),
             Map.entry("history-full", SOON_US),
             Map.entry("crowded", 300_000_000L),

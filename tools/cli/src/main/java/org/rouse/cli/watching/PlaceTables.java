@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ final class PlaceTables {
         }
         Map<String, List<Status.Building>> buildings =
                 status.buildings().stream().collect(Collectors.groupingBy(building -> name(building.site())));
-        Columns rows = new Columns("site", "coordinators up", "buildings");
+        Columns rows = new Columns("site", "coordinators up", "failures to spare", "buildings");
         status.coordinators().stream()
                 .collect(Collectors.groupingBy(node -> name(node.site()), TreeMap::new, Collectors.toList()))
                 .forEach((site, nodes) -> {
@@ -34,12 +35,21 @@ final class PlaceTables {
                     rows.add(
                             site,
                             up + "/" + nodes.size() + (up == 0 ? ", OUT OF REACH" : ""),
+                            spare(status, site),
                             some(buildings.getOrDefault(site, List.of()).stream()
                                     .sorted(Comparator.comparing(building -> !building.moving()))
                                     .map(building -> building.name() + (building.moving() ? " (moving)" : ""))
                                     .toList()));
                 });
         return rows + "\n\n";
+    }
+
+    private static String spare(Status status, String site) {
+        return Objects.requireNonNullElse(status.sites(), List.<Status.Site>of()).stream()
+                .filter(one -> name(one.name()).equals(site))
+                .map(one -> Objects.toString(one.failuresToSpare(), "UNKNOWN"))
+                .findAny()
+                .orElse("");
     }
 
     private static String rooms(Status status) {

@@ -66,7 +66,9 @@ public final class StatusCommand implements Callable<Integer> {
         for (Status.Coordinator node : status.coordinators()) {
             nodes.add(
                     node.name(),
-                    (node.up() ? "up" : "DOWN") + (node.leaving() ? ", leaving" : ""),
+                    (node.up() ? "up" : "DOWN")
+                            + (node.slowDisk() ? ", SLOW DISK" : "")
+                            + (node.leaving() ? ", leaving" : ""),
                     Objects.requireNonNullElse(node.release(), ""),
                     node.replicas(),
                     node.leads(),

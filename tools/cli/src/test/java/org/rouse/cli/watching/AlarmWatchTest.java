@@ -55,7 +55,8 @@ class AlarmWatchTest {
     }
 
     private static Status status(long siteVersion, @Nullable String catalogLeader, Status.Building... buildings) {
-        return new Status(NODE, siteVersion, 3, catalogLeader, 3, 1, List.of(), List.of(), List.of(buildings), null);
+        return new Status(
+                NODE, siteVersion, 3, catalogLeader, 3, 1, List.of(), null, List.of(), List.of(buildings), null);
     }
 
     private static Status.Building building(String name, @Nullable String leader, long term, String... kinds) {
