@@ -14,7 +14,6 @@ import org.rouse.device.commit.Notice;
 import org.rouse.device.commit.Verdict;
 import org.rouse.device.commit.Voter;
 import org.rouse.device.firmware.HoldTimers;
-import org.rouse.device.flash.FlashImage;
 import org.rouse.device.flash.Journal;
 import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Memory;
@@ -101,9 +100,8 @@ final class WiredDevice {
         lease = new WriteLease(loop, shard);
         driver = new Driver(equipment, loop, port, outputs, lease, round -> turn(() -> surveyed(round)));
         board = new WiredBoard(equipment, loop, driver, store, this::flashWritten);
-        FlashImage image = new FlashImage(equipment.provisioning(), board::readFlash);
-        memory = image.memory();
-        journal = new Journal(board, image);
+        journal = Journal.onDisk(board);
+        memory = journal.memory();
         OwedReadings owed = new OwedReadings();
         voter = new Voter(
                 memory,

@@ -9,41 +9,10 @@ import org.rouse.wire.Frame;
  * <p>The board is awake while it listens, wakes, writes flash, or has frames that wait or are being sent. Otherwise it
  * sleeps, except in its scheduled windows, when it listens by itself. Firmware's own code takes no time.
  */
-public interface Board extends BoardServices {
-    /** The least flash that a board has. */
-    int FLASH_BYTES = 32 * 1024;
-    /** Flash is erased in whole pages. */
-    int PAGE_BYTES = 4 * 1024;
-    /** Flash is written in whole words. */
-    int WORD_BYTES = 4;
-    /** An erase is this many slices, of 1 ms each. */
-    int ERASE_SLICES = 85;
-    /** What erased flash reads as. */
-    byte BLANK = (byte) 0xFF;
-
+public interface Board extends BoardServices, BoardFlash {
     int TIMERS = 16;
     /** A sleeping board needs this long to wake. */
     long WAKING_US = 2_000;
-
-    int flashPages();
-
-    /**
-     * Queues a write of whole words, within one page, to NOR flash. No word is written twice between erases. A write takes 1 ms
-     * for each 32 bytes begun, and ends with {@link Firmware#flashWritten}.
-     *
-     * <p>A power cut can tear the 32 bytes in progress, so that only some of their bits are cleared. Unless none is, all 32
-     * count as written, even those that still read as blank.
-     */
-    @Override
-    void writeFlash(int offset, byte[] bytes);
-
-    /**
-     * Queues one slice of a page's erase, which ends with {@link Firmware#flashWritten}. Slices go in order from 0, and other
-     * pages can be written between them.
-     *
-     * <p>A power cut before the last has ended tears the erase. The page must then be erased anew, even if it reads as blank.
-     */
-    void eraseFlash(int page, int slice);
 
     /**
      * Sets a one-shot timer, in place of its earlier setting. If it finds the board asleep, {@link Firmware#timer}

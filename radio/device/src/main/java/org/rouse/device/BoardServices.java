@@ -16,11 +16,7 @@ public interface BoardServices {
     /** Reads what finished writes have left. */
     byte[] readFlash(int offset, int length);
 
-    /**
-     * Queues a write, which takes 1 ms for each 32 bytes begun. Writes finish in order, each with a {@link
-     * Firmware#flashWritten}. A power cut drops the queued ones, and leaves any mix of old, new and garbled bytes in
-     * the range of the one in progress.
-     */
+    /** Queues a write. On a board it is as {@link BoardFlash} says, and on a gateway's disk it overwrites. */
     void writeFlash(int offset, byte[] bytes);
 
     /** What a sensor shows now, if it has ever shown anything. */

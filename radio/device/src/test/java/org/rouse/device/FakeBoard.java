@@ -34,7 +34,9 @@ final class FakeBoard implements Board {
     final Map<Integer, Value> sensors = new HashMap<>();
     final Map<Integer, Value> outputs = new HashMap<>();
     final List<Value> moves = new ArrayList<>();
+    /** A slice of an erase counts as a write of no bytes. */
     final List<Integer> writeSizes = new ArrayList<>();
+
     Consumer<Frame> air = frame -> {};
     List<Integer> groups = List.of();
     BoardCondition fitness = BoardCondition.OK;
@@ -62,6 +64,7 @@ final class FakeBoard implements Board {
 
     FakeBoard(Provisioning provisioning) {
         this.provisioning = provisioning;
+        Arrays.fill(flash, BLANK);
         firmware = new VotingFirmware(this);
         cutPower();
     }
@@ -138,9 +141,11 @@ final class FakeBoard implements Board {
     private void finishWrite(int offset, byte[] bytes) {
         Cut cut = writesBeforeCut-- == 0 ? plannedCut : null;
         if (cut == Cut.TORN) {
-            int whole = random.nextInt(bytes.length);
+            int whole = random.nextInt(bytes.length + 1);
             System.arraycopy(bytes, 0, flash, offset, whole);
-            flash[offset + whole] = (byte) random.nextInt();
+            if (whole < bytes.length) {
+                flash[offset + whole] = (byte) (bytes[whole] | random.nextInt());
+            }
         } else if (cut != Cut.BEFORE) {
             System.arraycopy(bytes, 0, flash, offset, bytes.length);
         }
@@ -204,6 +209,11 @@ final class FakeBoard implements Board {
 
     @Override
     public void writeFlash(int offset, byte[] bytes) {
+        for (int at = offset; at < offset + bytes.length; at++) {
+            if (flash[at] != BLANK) {
+                throw new IllegalStateException("the firmware writes at " + at + " without an erase");
+            }
+        }
         writeSizes.add(bytes.length);
         flashFreeUs = Math.max(flashFreeUs, nowUs) + (bytes.length + 31) / 32 * 1000L;
         at(flashFreeUs, () -> finishWrite(offset, bytes));
@@ -218,6 +228,7 @@ final class FakeBoard implements Board {
     public void eraseFlash(int page, int slice) {
         byte[] bytes = new byte[slice == ERASE_SLICES - 1 ? PAGE_BYTES : 0];
         Arrays.fill(bytes, BLANK);
+        writeSizes.add(0);
         flashFreeUs = Math.max(flashFreeUs, nowUs) + 1000;
         at(flashFreeUs, () -> finishWrite(page * PAGE_BYTES, bytes));
     }

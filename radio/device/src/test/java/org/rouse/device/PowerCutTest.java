@@ -15,6 +15,7 @@ import static org.rouse.device.Rig.prepare;
 import static org.rouse.device.Rig.put;
 import static org.rouse.device.Rig.release;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
@@ -25,7 +26,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.rouse.device.FakeBoard.Cut;
 import org.rouse.device.flash.FlashImage;
-import org.rouse.device.flash.FlashLayout;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Downlink;
@@ -38,18 +38,19 @@ class PowerCutTest {
 
     private static final int PARTS = 175;
 
-    /** The parts are long, so that they take the journal through checkpoints and round the ring. */
+    /** The parts are long, so that they take the journal through checkpoints and round the pages. */
     @ParameterizedTest
     @EnumSource(Cut.class)
     void everyPartIsAppliedOnceAndInOrderWhicheverWriteIsCut(Cut cut) {
-        Rig uncut = Rig.joined();
+        Rig uncut = halfUsed();
         runParts(uncut);
         assertThat(uncut.board.writeSizes.stream().mapToInt(bytes -> bytes).sum())
-                .isGreaterThan(new FlashLayout(1).ringBytes());
+                .isGreaterThan(Board.FLASH_BYTES / 2);
+        assertThat(uncut.board.writeSizes).as("slices of erases").contains(0);
         List<String> expected = uncut.board.log.lines;
         assertThat(uncut.board.log.starting("act")).hasSize(PARTS);
         for (int write = 0; write < uncut.board.writeSizes.size(); write++) {
-            Rig rig = Rig.joined();
+            Rig rig = halfUsed();
             rig.board.planCut(write, cut);
             runParts(rig);
             assertThat(rig.board.cuts).isEqualTo(1);
@@ -81,8 +82,8 @@ class PowerCutTest {
         for (int number = 41; number < 1000; number++) {
             rig.tell(prepare(number, number, put(DAMPER, number % 100)));
             rig.board.firmware().received(rig.seal(commit(number)));
-            // One more for the record itself, and one in case it runs past the end of the ring.
-            rig.board.runMs(3);
+            // One for a piece of the checkpoint or a slice of an erase, and one for the record itself.
+            rig.board.runMs(2);
             assertThat(rig.board.outputs).containsEntry(DAMPER, Value.of(number % 100));
             rig.board.runMs(3);
         }
@@ -92,7 +93,7 @@ class PowerCutTest {
 
     @Test
     void aHeldSampleAndItsWithdrawalOutliveACheckpoint() {
-        Rig rig = Rig.joined();
+        Rig rig = halfUsed();
         rig.sense(PPM, 1200);
         rig.tell(prepare(1, 1, highPpm()));
         rig.sense(PPM, 500);
@@ -101,7 +102,7 @@ class PowerCutTest {
             rig.tell(prepare(number, 1, new Op.Put(NOTE, note), new Op.Get(NOTE, note)));
             rig.tell(commit(number));
         }
-        assertThat(new FlashImage(rig.board.provisioning(), rig.board::readFlash).checkpointPosition())
+        assertThat(FlashImage.of(rig.board.provisioning(), rig.board.flash).checkpointPosition())
                 .isPositive();
         rig.board.sensors.clear();
         rig.board.cutPower();
@@ -121,8 +122,7 @@ class PowerCutTest {
             rig.board.runMs(1);
             assertThat(rig.bag()).contains("position=" + rig.board.outputs.get(DAMPER));
         }
-        assertThat(rig.board.writeSizes.stream().mapToInt(bytes -> bytes).sum())
-                .isGreaterThan(2 * new FlashLayout(1).ringBytes());
+        assertThat(rig.board.writeSizes.stream().mapToInt(bytes -> bytes).sum()).isGreaterThan(Board.FLASH_BYTES);
     }
 
     @Property(tries = 40, seed = "1")
@@ -160,6 +160,23 @@ class PowerCutTest {
                         .count())
                 .isEqualTo(
                         1L + log.starting("add").size() - log.starting("take").size());
+    }
+
+    /** Its journal is nearly due for a checkpoint, and its last two pages have to be erased. */
+    private static Rig halfUsed() {
+        Rig rig = Rig.joined();
+        byte[] flash = rig.board.flash;
+        for (int boot = 0; boot < 130; boot++) {
+            rig.board.cutPower();
+            rig.board.runMs(20);
+            rig.logAll();
+        }
+        Arrays.fill(flash, 6 * Board.PAGE_BYTES, flash.length, (byte) 0);
+        rig.board.cutPower();
+        rig.board.runMs(20);
+        rig.logAll();
+        rig.forgetHistory();
+        return rig;
     }
 
     private static void say(Rig rig, Downlink item) {

@@ -107,12 +107,13 @@ class RamBudgetTest {
         }
         rig.incarnation = 1;
         rig.board.cutPower();
-        rig.board.runMs(100);
+        // It erases three pages, and writes all that it has in two of them.
+        rig.board.runMs(500);
         return rig;
     }
 
     private static Memory memoryOf(Rig rig) {
-        return new FlashImage(rig.board.provisioning(), rig.board::readFlash).memory();
+        return FlashImage.of(rig.board.provisioning(), rig.board.flash).memory();
     }
 
     private static int backlogBytes(Memory memory) {

@@ -207,7 +207,7 @@ final class Rig {
 
     /** The tuples in flash. */
     List<String> bag() {
-        return FlashImage.bag(board.provisioning(), board.flash).stream()
+        return FlashImage.of(board.provisioning(), board.flash).memory().bag().entries().stream()
                 .map(entry -> entry.tuple().get(0).toString().replace("\"", "") + "="
                         + entry.tuple().get(1))
                 .toList();

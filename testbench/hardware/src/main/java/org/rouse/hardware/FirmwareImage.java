@@ -20,7 +20,9 @@ public interface FirmwareImage {
 
         @Override
         public List<Tuple> bag(Provisioning device, byte[] flash) {
-            return FlashImage.bag(device, flash).stream().map(Entry::tuple).toList();
+            return FlashImage.of(device, flash).memory().bag().entries().stream()
+                    .map(Entry::tuple)
+                    .toList();
         }
     };
 

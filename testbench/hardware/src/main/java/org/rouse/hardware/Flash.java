@@ -1,6 +1,6 @@
 package org.rouse.hardware;
 
-/** The bytes of one device's flash. Time and tearing are {@link FlashController}'s. */
+/** The bytes of one device's flash. Its rules and tearing are {@link NorFlash}'s. */
 public interface Flash {
     byte[] read(int offset, int length);
 

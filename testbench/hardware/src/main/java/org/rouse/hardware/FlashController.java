@@ -1,108 +1,102 @@
 package org.rouse.hardware;
 
-import static org.rouse.hardware.Physics.FLASH_CHUNK_BYTES;
+import static org.rouse.device.BoardFlash.CHUNK_BYTES;
+import static org.rouse.hardware.Physics.ERASE_SLICE_US;
 import static org.rouse.hardware.Physics.FLASH_CHUNK_US;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Objects;
 import java.util.random.RandomGenerator;
-import org.rouse.device.Board;
 
-/** Makes one device's flash writes take their time, one after another, for one spell of power. */
+/** Makes one device's flash writes and erases take their time, one after another, for one spell of power. */
 final class FlashController {
-    private static final int MAX_QUEUED_BYTES = Board.FLASH_BYTES;
+    private static final int MAX_QUEUED = 1024;
+
+    private sealed interface Job {}
+
+    @SuppressWarnings("ArrayRecordComponent") // Private, and never compared or changed.
+    private record Write(int offset, byte[] bytes) implements Job {
+        int chunks() {
+            return (bytes.length + CHUNK_BYTES - 1) / CHUNK_BYTES;
+        }
+    }
+
+    private record Slice(int page, int slice) implements Job {}
 
     private final Agenda agenda;
-    private final Flash flash;
-    private final Runnable written;
-    private final ArrayDeque<Write> queue = new ArrayDeque<>(2);
-    private int queuedBytes;
+    private final NorFlash flash;
+    private final Runnable done;
+    private final ArrayDeque<Job> queue = new ArrayDeque<>(2);
     private long startedAtUs;
 
-    FlashController(Agenda agenda, Flash flash, Runnable written) {
+    FlashController(Agenda agenda, NorFlash flash, Runnable done) {
         this.agenda = agenda;
         this.flash = flash;
-        this.written = written;
+        this.done = done;
     }
 
     boolean isBusy() {
         return !queue.isEmpty();
     }
 
+    int pages() {
+        return flash.pages();
+    }
+
     byte[] read(int offset, int length) {
-        Objects.checkFromIndexSize(offset, length, Board.FLASH_BYTES);
         return flash.read(offset, length);
     }
 
     void write(int offset, byte[] bytes) {
-        Objects.checkFromIndexSize(offset, bytes.length, Board.FLASH_BYTES);
-        if (bytes.length == 0 || queuedBytes + bytes.length > MAX_QUEUED_BYTES) {
-            throw new IllegalStateException(
-                    "firmware asked to write " + bytes.length + " bytes of flash behind " + queuedBytes + " others");
-        }
-        queuedBytes += bytes.length;
-        queue.add(new Write(offset, bytes.clone()));
-        if (queue.size() == 1) {
-            start(queue.element());
-        }
+        add(new Write(offset, bytes.clone()));
     }
 
     void erase(int page, int slice) {
-        byte[] blank = new byte[slice == Board.ERASE_SLICES - 1 ? Board.PAGE_BYTES : 0];
-        Arrays.fill(blank, Board.BLANK);
-        agenda.after(FLASH_CHUNK_US, () -> {
-            flash.write(page * Board.PAGE_BYTES, blank);
-            written.run();
-        });
+        add(new Slice(page, slice));
     }
 
-    /** Earlier chunks of the write in progress have landed and later ones have not. The present one may do anything. */
     void cutPower(RandomGenerator random) {
-        Write write = queue.peek();
+        if (queue.peek() instanceof Write write && agenda.nowUs() > startedAtUs) {
+            int chunk = (int) Math.min((agenda.nowUs() - startedAtUs) / FLASH_CHUNK_US, write.chunks() - 1);
+            flash.tearWrite(write.offset, write.bytes, chunk, random);
+        }
         queue.clear();
-        if (write == null || agenda.nowUs() == startedAtUs) {
+        flash.cutPower(random);
+    }
+
+    private void add(Job job) {
+        if (queue.size() == MAX_QUEUED) {
+            throw new IllegalStateException("firmware has queued " + MAX_QUEUED + " writes and erases of flash");
+        }
+        queue.add(job);
+        if (queue.size() == 1) {
+            start(job);
+        }
+    }
+
+    private void start(Job job) {
+        startedAtUs = agenda.nowUs();
+        if (job instanceof Write write) {
+            flash.checkWrite(write.offset, write.bytes.length);
+            agenda.after(write.chunks() * FLASH_CHUNK_US, this::finish);
+        } else if (job instanceof Slice slice) {
+            flash.beginSlice(slice.page, slice.slice);
+            agenda.after(ERASE_SLICE_US, this::finish);
+        }
+    }
+
+    private void finish() {
+        Job job = queue.poll();
+        if (job == null) {
             return;
         }
-        int chunk = (int) Math.min((agenda.nowUs() - startedAtUs) / FLASH_CHUNK_US, write.chunks() - 1);
-        int from = chunk * FLASH_CHUNK_BYTES;
-        byte[] torn = Arrays.copyOf(write.bytes, Math.min(write.bytes.length, from + FLASH_CHUNK_BYTES));
-        byte[] old = flash.read(write.offset, torn.length);
-        int firstBad = random.nextInt(4) == 0 ? torn.length : random.nextInt(from, torn.length);
-        boolean garbles = random.nextBoolean();
-        for (int at = firstBad; at < torn.length; at++) {
-            torn[at] = garbles ? (byte) random.nextInt() : old[at];
-        }
-        flash.write(write.offset, torn);
-    }
-
-    private void start(Write write) {
-        startedAtUs = agenda.nowUs();
-        agenda.after(write.chunks() * FLASH_CHUNK_US, () -> {
-            if (queue.isEmpty()) {
-                return;
-            }
-            queue.remove();
-            queuedBytes -= write.bytes.length;
+        if (job instanceof Write write) {
             flash.write(write.offset, write.bytes);
-            if (!queue.isEmpty()) {
-                start(queue.element());
-            }
-            written.run();
-        });
-    }
-
-    private static final class Write {
-        final int offset;
-        final byte[] bytes;
-
-        Write(int offset, byte[] bytes) {
-            this.offset = offset;
-            this.bytes = bytes;
+        } else {
+            flash.endSlice();
         }
-
-        int chunks() {
-            return (bytes.length + FLASH_CHUNK_BYTES - 1) / FLASH_CHUNK_BYTES;
+        if (!queue.isEmpty()) {
+            start(queue.element());
         }
+        done.run();
     }
 }

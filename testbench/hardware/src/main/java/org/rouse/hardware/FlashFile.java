@@ -16,7 +16,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The flash of a cell's devices in one sparse, memory-mapped file. A finished write is in the operating system's hands,
+ * The flash of a cell's devices in one memory-mapped file. A finished write is in the operating system's hands,
  * so it survives {@code kill -9}.
  *
  * <p>The file holds a magic number (8 bytes), the format's version (4), the number of devices (4) and their hardware
@@ -67,11 +67,14 @@ public final class FlashFile {
                     header.putInt(COUNT_AT, ++count);
                 }
             }
-            return new FlashFile(
-                    header,
-                    file.map(FileChannel.MapMode.READ_WRITE, HEADER_BYTES, (long) count * FLASH_BYTES),
-                    places,
-                    found);
+            MappedByteBuffer contents =
+                    file.map(FileChannel.MapMode.READ_WRITE, HEADER_BYTES, (long) count * FLASH_BYTES);
+            // A crash here leaves zeros, which firmware erases before it writes.
+            byte[] blank = NorFlash.blank(FLASH_BYTES);
+            for (int place = found; place < count; place++) {
+                contents.put(place * FLASH_BYTES, blank);
+            }
+            return new FlashFile(header, contents, places, found);
         }
     }
 
@@ -91,6 +94,7 @@ public final class FlashFile {
     /** Makes the flash that is handed out from now on survive a power cut of the machine too. */
     public void syncWrites(Runnable beforeEach) {
         header.force();
+        contents.force();
         beforeSyncedWrite = beforeEach;
     }
 
@@ -124,7 +128,7 @@ public final class FlashFile {
 
         @Override
         public void wipe() {
-            write(0, new byte[FLASH_BYTES]);
+            write(0, NorFlash.blank(FLASH_BYTES));
         }
     }
 }

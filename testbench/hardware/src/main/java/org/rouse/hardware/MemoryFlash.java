@@ -4,21 +4,29 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.Board;
 
-/** Flash that takes heap only for the pages that have been written. */
+/** Flash that takes heap only for the blocks that have been written. */
 public final class MemoryFlash implements Flash {
-    private static final int PAGE_BYTES = 512;
+    private static final int BLOCK_BYTES = 512;
 
-    private final byte[] @Nullable [] pages = new byte[Board.FLASH_BYTES / PAGE_BYTES][];
+    private final byte[] @Nullable [] blocks;
+
+    public MemoryFlash() {
+        this(Physics.FLASH_PAGES);
+    }
+
+    MemoryFlash(int pages) {
+        blocks = new byte[pages * Board.PAGE_BYTES / BLOCK_BYTES][];
+    }
 
     @Override
     public byte[] read(int offset, int length) {
-        byte[] bytes = new byte[length];
+        byte[] bytes = NorFlash.blank(length);
         for (int done = 0; done < length; ) {
-            int within = (offset + done) % PAGE_BYTES;
-            int span = Math.min(length - done, PAGE_BYTES - within);
-            byte[] page = pages[(offset + done) / PAGE_BYTES];
-            if (page != null) {
-                System.arraycopy(page, within, bytes, done, span);
+            int within = (offset + done) % BLOCK_BYTES;
+            int span = Math.min(length - done, BLOCK_BYTES - within);
+            byte[] block = blocks[(offset + done) / BLOCK_BYTES];
+            if (block != null) {
+                System.arraycopy(block, within, bytes, done, span);
             }
             done += span;
         }
@@ -28,15 +36,15 @@ public final class MemoryFlash implements Flash {
     @Override
     public void write(int offset, byte[] bytes) {
         for (int done = 0; done < bytes.length; ) {
-            int within = (offset + done) % PAGE_BYTES;
-            int span = Math.min(bytes.length - done, PAGE_BYTES - within);
-            int index = (offset + done) / PAGE_BYTES;
-            byte[] page = pages[index];
-            if (page == null) {
-                page = new byte[PAGE_BYTES];
-                pages[index] = page;
+            int within = (offset + done) % BLOCK_BYTES;
+            int span = Math.min(bytes.length - done, BLOCK_BYTES - within);
+            int index = (offset + done) / BLOCK_BYTES;
+            byte[] block = blocks[index];
+            if (block == null) {
+                block = NorFlash.blank(BLOCK_BYTES);
+                blocks[index] = block;
             }
-            System.arraycopy(bytes, done, page, within, span);
+            System.arraycopy(bytes, done, block, within, span);
             done += span;
         }
     }
@@ -48,6 +56,6 @@ public final class MemoryFlash implements Flash {
 
     @Override
     public void wipe() {
-        Arrays.fill(pages, null);
+        Arrays.fill(blocks, null);
     }
 }

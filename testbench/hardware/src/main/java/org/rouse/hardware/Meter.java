@@ -1,5 +1,6 @@
 package org.rouse.hardware;
 
+import java.util.Arrays;
 import org.rouse.device.Provisioning;
 import org.rouse.record.Energy;
 
@@ -13,6 +14,7 @@ final class Meter {
     private long framesSent;
     private long flashWrites;
     private long flashBytes;
+    private final int[] erases = new int[Physics.FLASH_PAGES];
     private long earlierUs;
 
     /** One that starts from zero, and remembers what transactions have cost so far. */
@@ -44,6 +46,10 @@ final class Meter {
         flashBytes += bytes;
     }
 
+    void flashErase(int page) {
+        erases[page]++;
+    }
+
     Energy read(long atUs, Provisioning device) {
         return new Energy(
                 atUs,
@@ -56,6 +62,7 @@ final class Meter {
                 flashWrites,
                 microcoulombs(unavoidableUs),
                 flashBytes,
+                Arrays.stream(erases).max().orElse(0),
                 microcoulombs(earlierUs));
     }
 

@@ -11,8 +11,11 @@ public final class Physics {
     static final long WAKING_US = 2_000;
     static final long WINDOWS_IN_A_PERIOD = 100;
     static final long MAX_DRIFT_PPB = 50_000;
-    static final int FLASH_CHUNK_BYTES = 32;
+    static final int FLASH_PAGES = 8;
     static final long FLASH_CHUNK_US = 1_000;
+    /** The time of a write includes its share of an erase already. An erase is charged all the same, which errs on the dear side. */
+    static final long ERASE_SLICE_US = 1_000;
+
     static final double AWAKE_MA = 6;
 
     private Physics() {}

@@ -59,7 +59,7 @@ final class PoweredBoard implements Board {
             Agenda agenda,
             SimulatedDevice device,
             DeviceClock clock,
-            Flash flash,
+            NorFlash flash,
             Antenna antenna,
             RandomGenerator random) {
         this.agenda = agenda;
@@ -263,12 +263,15 @@ final class PoweredBoard implements Board {
 
     @Override
     public int flashPages() {
-        return FLASH_BYTES / PAGE_BYTES;
+        return flash.pages();
     }
 
     @Override
     public void eraseFlash(int page, int slice) {
         flash.erase(page, slice);
+        if (slice == 0) {
+            device.meter().flashErase(page);
+        }
     }
 
     @Override

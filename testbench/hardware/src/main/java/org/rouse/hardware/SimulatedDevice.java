@@ -25,7 +25,7 @@ final class SimulatedDevice implements Station {
     private final Bench bench;
     private final FrameFormat format;
     private final Antenna antenna;
-    private final Flash flash;
+    private final NorFlash flash;
     private final DebugPort log;
     private final long driftPpb;
     private final long phaseUs;
@@ -45,9 +45,10 @@ final class SimulatedDevice implements Station {
         this.bench = bench;
         this.format = format;
         this.antenna = antenna;
-        this.flash = bench.flash().apply(provisioning.hardwareId());
+        Flash bytes = bench.flash().apply(provisioning.hardwareId());
+        this.flash = new NorFlash(bytes, Physics.FLASH_PAGES);
         this.log = new DebugPort(agenda, provisioning, bench, awakeUs -> meter.claimUnavoidable(awakeUs));
-        if (flash.isNew()) {
+        if (bytes.isNew()) {
             log.beganBlank();
         }
         this.driftPpb = bench.random().nextLong(-Physics.MAX_DRIFT_PPB, Physics.MAX_DRIFT_PPB + 1);

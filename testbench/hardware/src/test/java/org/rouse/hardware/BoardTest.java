@@ -91,7 +91,7 @@ class BoardTest {
     void wakingWritingSendingAndListeningAreAllChargedOnce() {
         ProbedCell rig = new ProbedCell(new Link(3, 0));
         rig.probe(0).onCall = board -> {
-            board.writeFlash(0, new byte[33]);
+            board.writeFlash(0, new byte[36]);
             board.writeFlash(64, new byte[96]);
             board.send(frame(23));
         };
@@ -102,8 +102,8 @@ class BoardTest {
 
         assertThat(rig.probe(0).writes).containsExactly(startUs + 18_000, startUs + 21_000);
         assertThat(rig.lines(Energy.class))
-                .containsExactly(
-                        new Energy(rig.lines(Energy.class).get(0).atUs(), "d0", 7, 42, 518_400, 1, 1, 2, 0, 129, 12));
+                .containsExactly(new Energy(
+                        rig.lines(Energy.class).get(0).atUs(), "d0", 7, 42, 518_400, 1, 1, 2, 0, 132, 0, 12));
     }
 
     @Test
@@ -145,7 +145,7 @@ class BoardTest {
             Board board = rig.probe(0).board;
             assertThat(before.writes).isEmpty();
             assertThat(board.readFlash(500, 32)).containsOnly(1);
-            assertThat(board.readFlash(564, 1000)).containsOnly(0);
+            assertThat(board.readFlash(564, 1000)).containsOnly(Board.BLANK);
             secondChunks.add(Arrays.toString(board.readFlash(532, 32)));
         }
         assertThat(secondChunks).hasSizeGreaterThan(15).contains(Arrays.toString(Arrays.copyOf(ones, 32)));
@@ -155,7 +155,7 @@ class BoardTest {
     void outputsSurviveAWipeAndFlashOnlyAPowerCut() {
         ProbedCell rig = new ProbedCell(NEAR);
         rig.tell(0, board -> {
-            board.writeFlash(0, new byte[] {5});
+            board.writeFlash(0, new byte[] {5, 0, 0, 0});
             board.drive(ProbedCell.ACTUATOR, Value.of(80));
         });
         rig.clock.advance(SECOND_US);
@@ -167,7 +167,7 @@ class BoardTest {
         assertThat(rig.probe(0).board.position(ProbedCell.ACTUATOR)).contains(Value.of(80));
         rig.cell.devices().finish();
         assertThat(rig.lines(RecordLine.Bag.class).get(0).tuples())
-                .containsExactly(Tuple.point("first byte", Value.of(0)));
+                .containsExactly(Tuple.point("first byte", Value.of(Board.BLANK)));
     }
 
     @Test

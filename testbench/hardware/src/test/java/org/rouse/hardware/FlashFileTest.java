@@ -20,13 +20,13 @@ class FlashFileTest {
         first.of(20).write(0, new byte[] {2, 3});
 
         FlashFile second = FlashFile.open(Files.copy(path, folder.resolve("copy")), List.of(5L, 20L, 10L));
-        assertThat(second.of(10).read(Board.FLASH_BYTES - 2, 2)).containsExactly(0, 1);
-        assertThat(second.of(20).read(0, 3)).containsExactly(2, 3, 0);
-        assertThat(second.of(5).read(0, Board.FLASH_BYTES)).containsOnly(0);
+        assertThat(second.of(10).read(Board.FLASH_BYTES - 2, 2)).containsExactly(Board.BLANK, 1);
+        assertThat(second.of(20).read(0, 3)).containsExactly(2, 3, Board.BLANK);
+        assertThat(second.of(5).read(0, Board.FLASH_BYTES)).containsOnly(Board.BLANK);
         assertThat(List.of(second.of(5).isNew(), second.of(10).isNew())).containsExactly(true, false);
 
         second.of(10).wipe();
-        assertThat(second.of(10).read(0, Board.FLASH_BYTES)).containsOnly(0);
+        assertThat(second.of(10).read(0, Board.FLASH_BYTES)).containsOnly(Board.BLANK);
         assertThat(second.of(20).read(0, 1)).containsExactly(2);
     }
 

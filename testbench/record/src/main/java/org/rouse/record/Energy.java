@@ -5,6 +5,7 @@ package org.rouse.record;
  *
  * @param unavoidableUc the share of {@code extraUc} that went on its own samples, joining, and waiting for outcomes
  * @param nvBytes how many bytes its flash writes came to
+ * @param nvErases how often its most worn page of flash was erased
  * @param earlierUc what it had spent on transactions before time 0
  */
 public record Energy(
@@ -18,6 +19,7 @@ public record Energy(
         long nvWrites,
         double unavoidableUc,
         long nvBytes,
+        long nvErases,
         double earlierUc)
         implements RecordLine {
     /** The extra charge, in days of the allowance. */

@@ -28,7 +28,8 @@ final class EnergyTable {
                     "nv_writes",
                     "unavoidable_uc",
                     "nv_bytes",
-                    "earlier_uc")
+                    "earlier_uc",
+                    "nv_erases")
             .setRecordSeparator('\n')
             .get();
     private static final CSVFormat READ =
@@ -49,7 +50,8 @@ final class EnergyTable {
                         energy.nvWrites(),
                         plain(energy.unavoidableUc()),
                         energy.nvBytes(),
-                        plain(energy.earlierUc()));
+                        plain(energy.earlierUc()),
+                        energy.nvErases());
             }
         }
     }
@@ -69,6 +71,7 @@ final class EnergyTable {
                         Long.parseLong(row.get("nv_writes")),
                         Double.parseDouble(row.get("unavoidable_uc")),
                         Long.parseLong(row.get("nv_bytes")),
+                        row.isMapped("nv_erases") ? Long.parseLong(row.get("nv_erases")) : 0,
                         row.isMapped("earlier_uc") ? Double.parseDouble(row.get("earlier_uc")) : 0));
             }
         } catch (IllegalArgumentException | UncheckedIOException e) {

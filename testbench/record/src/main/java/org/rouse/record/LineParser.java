@@ -182,6 +182,7 @@ final class LineParser {
                 whole(line, "nv_writes"),
                 number(line, "unavoidable_uc").doubleValue(),
                 whole(line, "nv_bytes"),
+                line.has("nv_erases") ? whole(line, "nv_erases") : 0,
                 line.has("earlier_uc") ? number(line, "earlier_uc").doubleValue() : 0);
     }
 

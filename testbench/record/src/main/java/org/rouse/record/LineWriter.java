@@ -212,6 +212,7 @@ public final class LineWriter implements Closeable {
         json.writeNumberField("nv_writes", energy.nvWrites());
         json.writeNumberField("unavoidable_uc", energy.unavoidableUc());
         json.writeNumberField("nv_bytes", energy.nvBytes());
+        json.writeNumberField("nv_erases", energy.nvErases());
         json.writeNumberField("earlier_uc", energy.earlierUc());
     }
 

@@ -225,6 +225,7 @@ public final class RecordMerge {
                     e.nvWrites(),
                     e.unavoidableUc(),
                     e.nvBytes(),
+                    e.nvErases(),
                     e.earlierUc());
         }
         return line;

@@ -13,7 +13,7 @@ import java.util.Queue;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.rouse.device.flash.FlashLayout;
+import org.rouse.device.flash.RingLayout;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.RegisterSpec.Table;
 import org.rouse.messages.proto.WrittenOutputs;
@@ -79,7 +79,7 @@ final class FakeDrive {
                 if (files.layout != layout || files.flash.length == 0) {
                     files.layout = layout;
                     files.flash =
-                            new byte[FlashLayout.of(device.getPointsCount()).bytes()];
+                            new byte[RingLayout.of(device.getPointsCount()).bytes()];
                 }
                 return new FakeStore(files, loop);
             }

@@ -166,9 +166,9 @@ class BoundsTest {
     void aSmallBatteryGetsOnlyOneExchangeMoreThanItsThreeDays() {
         double dayUc = 8_640;
         command(1000, 1010)
-                .line(new Energy(10_000_000, FAN, 0, 3 * dayUc + 5_900, dayUc, 0, 0, 0, 0, 0, 0))
+                .line(new Energy(10_000_000, FAN, 0, 3 * dayUc + 5_900, dayUc, 0, 0, 0, 0, 0, 0, 0))
                 .passes(Check.BATTERY_BOUND);
-        story.line(new Energy(20_000_000, FAN, 0, 3 * dayUc + 6_100, dayUc, 0, 0, 0, 0, 0, 0))
+        story.line(new Energy(20_000_000, FAN, 0, 3 * dayUc + 6_100, dayUc, 0, 0, 0, 0, 0, 0, 0))
                 .breaks(Check.BATTERY_BOUND, FAN);
     }
 
@@ -197,6 +197,6 @@ class BoundsTest {
     }
 
     private static Energy energy(long atS, double extraUc) {
-        return new Energy(atS * 1_000_000, FAN, extraUc / 6, extraUc, DAY_UC, 0, 0, 0, 0, 0, 0);
+        return new Energy(atS * 1_000_000, FAN, extraUc / 6, extraUc, DAY_UC, 0, 0, 0, 0, 0, 0, 0);
     }
 }

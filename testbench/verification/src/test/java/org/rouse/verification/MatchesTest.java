@@ -201,7 +201,7 @@ class MatchesTest {
     @Test
     void whatCommitsHaveCostADeviceIsNoExcuseForNeverTryingAgain() {
         story.purge(2000, story.ppm(1000, 1500)).abort("nok");
-        story.line(new Energy(1_000_000, FAN, 0, 500_000, 518_400, 0, 0, 0, 0, 0, 0))
+        story.line(new Energy(1_000_000, FAN, 0, 500_000, 518_400, 0, 0, 0, 0, 0, 0, 0))
                 .endsAt(200_000);
         story.breaks(Check.NO_MATCH_FORGOTTEN, "purge");
     }

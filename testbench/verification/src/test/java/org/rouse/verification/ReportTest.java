@@ -53,8 +53,8 @@ class ReportTest {
         int held = story.sample(6200, CO2, tuple("ppm", 400));
         story.purge(6490, last).commit();
         story.line(DeviceLine.publish(us(6500), CO2, held, tuple("ppm", 400), -held));
-        story.line(new Energy(us(205_000), FAN, 1000, 6000, 12_000, 4, 8, 8, 1500, 32_768, 0));
-        story.line(new Energy(us(205_000), CO2, 500, 3000, 12_000, 4, 8, 8, 0, 0, 0));
+        story.line(new Energy(us(205_000), FAN, 1000, 6000, 12_000, 4, 8, 8, 1500, 32_768, 0, 0));
+        story.line(new Energy(us(205_000), CO2, 500, 3000, 12_000, 4, 8, 8, 0, 0, 0, 0));
         story.line(new RecordLine.TimerLag(us(1), 99)).line(new RecordLine.TimerLag(us(9), 1));
         story.line(new RecordLine.Bag(TOKENS, List.of(Tuple.of(Value.of("token")))));
         story.line(new RecordLine.Bag(SLOT, List.of(tuple("count", 0))));
@@ -109,7 +109,7 @@ class ReportTest {
         early.purge(-800, early.ppm(-900, 1500)).commit();
         early.ppm(500, 500);
         early.purge(2100, early.ppm(2000, 1500, "purge")).commit();
-        early.line(new Energy(us(205_000), FAN, 1000, 6000, 12_000, 4, 8, 8, 1500, 0, 0));
+        early.line(new Energy(us(205_000), FAN, 1000, 6000, 12_000, 4, 8, 8, 1500, 0, 0, 0));
 
         assertThat(early.report().json().at("/extra_uc_a_firing").asDouble()).isEqualTo(6000);
     }

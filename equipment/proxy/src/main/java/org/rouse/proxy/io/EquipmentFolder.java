@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rouse.device.flash.FlashLayout;
+import org.rouse.device.flash.RingLayout;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.platform.Loop;
 import org.rouse.platform.files.DurableFiles;
@@ -99,7 +99,7 @@ public final class EquipmentFolder implements EquipmentDisk {
                 }
             }
             return new EquipmentFiles(
-                    folder, stem, FlashLayout.of(device.getPointsCount()).bytes(), disk, loop, fatal);
+                    folder, stem, RingLayout.of(device.getPointsCount()).bytes(), disk, loop, fatal);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

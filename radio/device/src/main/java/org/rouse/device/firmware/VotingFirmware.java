@@ -7,7 +7,6 @@ import org.rouse.device.Firmware;
 import org.rouse.device.Reading;
 import org.rouse.device.battery.EnergyAccount;
 import org.rouse.device.commit.Voter;
-import org.rouse.device.flash.FlashImage;
 import org.rouse.device.flash.Journal;
 import org.rouse.device.link.RadioLink;
 import org.rouse.device.memory.Change;
@@ -42,9 +41,8 @@ public final class VotingFirmware implements Firmware {
     /** Reads the board's flash, and changes nothing before {@link #boot}. */
     public VotingFirmware(Board board) {
         this.board = board;
-        FlashImage image = new FlashImage(board.provisioning(), board::readFlash);
-        memory = image.memory();
-        journal = new Journal(board, image);
+        journal = Journal.onFlash(board, board);
+        memory = journal.memory();
         energyAccount = new EnergyAccount(board, memory, journal);
         OwedReadings owed = new OwedReadings();
         Voter voter = new Voter(memory, journal, ops -> board.isFit(), owed::has);

@@ -154,6 +154,10 @@ final class ChangeCodec {
         return changes;
     }
 
+    static Change first(byte[] bytes) {
+        return read(new ByteReader(bytes));
+    }
+
     private static Change read(ByteReader in) {
         int kind = in.u8();
         return switch (kind) {

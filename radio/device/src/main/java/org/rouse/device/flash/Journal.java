@@ -4,10 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import org.rouse.device.BoardFlash;
 import org.rouse.device.BoardServices;
 import org.rouse.device.DevicePoint;
 import org.rouse.device.memory.Change;
@@ -24,39 +23,24 @@ import org.rouse.wire.ByteWriter;
  *
  * <pre>
  * a change:      applied in RAM --> in the open record --> sealed --> written --> its effects happen, its frames leave
- * a checkpoint:  taken where a record ends --> written in small pieces when no record waits --> the ring is free to there
+ * a checkpoint:  taken where a record ends --> written when no record can be --> the records before it are not needed
  * </pre>
  *
  * A record is whole or, by its checksum, absent. One is written at a time, after the effects of the one before, so a
- * power cut leaves only the last record's effects in doubt. A checkpoint overwrites the older slot, and the ring is
- * reused only behind a whole one. Checkpoints are less than a ring apart, so a record that finds the ring full always
- * has one before it to wait for.
+ * power cut leaves only the last record's effects in doubt. Where the bytes go is the business of a {@link RecordStore}.
  */
 public final class Journal implements ChangeLog {
-    private static final int CHECKPOINT_EVERY_BYTES = 6 * 1024;
-    /** The longest that a record waits for a checkpoint is the millisecond that this takes. */
-    private static final int PIECE_BYTES = 32;
     /** Changes that can wait get a write of their own rather than make an urgent one much longer. */
     private static final int WAITING_BYTES = 16;
 
-    @SuppressWarnings("ArrayRecordComponent") // Private, and never compared or changed.
-    private record Sealed(
-            long position, byte[] bytes, long stamp, List<OutsideEffect> effects, List<Runnable> afterwards) {
-        long end() {
-            return position + bytes.length;
-        }
-    }
-
-    @SuppressWarnings("ArrayRecordComponent") // Private, and never compared or changed.
-    private record Checkpoint(long position, byte[] bytes) {}
+    private record Sealed(int bytes, long stamp, List<OutsideEffect> effects, List<Runnable> afterwards) {}
 
     private final BoardServices board;
-    private final FlashLayout layout;
+    private final RecordStore store;
     private final Memory memory;
     private final List<OutsideEffect> lastEffects;
     private final long lastStamp;
     private final ArrayDeque<Sealed> sealed = new ArrayDeque<>(2);
-    private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>(1);
 
     private final ByteWriter open = new ByteWriter();
     private List<OutsideEffect> openEffects = new ArrayList<>();
@@ -64,41 +48,60 @@ public final class Journal implements ChangeLog {
     private boolean urgent;
 
     private long sealedEnd;
-    private long writtenEnd;
-    private long lastCheckpointTaken;
-    private long ringFreeTo;
-    private int slotInUse;
-    private int checkpointBytesWritten;
-    private @Nullable Runnable whenWritten;
+    private int unwrittenBytes;
 
-    public Journal(BoardServices board, FlashImage image) {
+    private Journal(BoardServices board, FlashImage image, RecordStore store) {
         this.board = board;
-        this.layout = image.layout;
+        this.store = store;
         this.memory = image.memory();
         sealedEnd = image.endPosition;
-        writtenEnd = image.endPosition;
-        lastCheckpointTaken = image.checkpointPosition;
-        ringFreeTo = image.checkpointPosition;
-        slotInUse = image.slot;
         lastEffects = image.lastEffects;
-        lastStamp = image.lastStamp;
+        byte[] last = image.lastRecord;
+        lastStamp = last == null ? 0 : Records.stamp(sealedEnd - last.length, last);
+        if (last != null && store.resume(last)) {
+            sealed.add(new Sealed(0, lastStamp, List.of(), new ArrayList<>()));
+        }
         takeCheckpointIfDue();
     }
 
+    /** Reads a board's NOR flash, and writes nothing before {@link #flush}. */
+    public static Journal onFlash(BoardServices board, BoardFlash flash) {
+        PageReader reader = new PageReader(flash::readFlash, flash.flashPages());
+        FlashImage image = new FlashImage(board.provisioning(), reader);
+        return new Journal(board, image, new PageStore(flash, reader));
+    }
+
+    /** Reads the file that a gateway keeps for wired equipment, and writes nothing before {@link #flush}. */
+    public static Journal onDisk(BoardServices board) {
+        RingReader reader =
+                new RingReader(RingLayout.of(board.provisioning().points().size()), board::readFlash);
+        FlashImage image = new FlashImage(board.provisioning(), reader);
+        return new Journal(board, image, new RingStore(board, reader));
+    }
+
+    public Memory memory() {
+        return memory;
+    }
+
     /**
-     * Finishes what a power cut may have cut short. Outputs are set to where the whole record leaves them, and only if
-     * they stand elsewhere, so none moves twice.
+     * Finishes what a power cut may have cut short, once the last record is sure to stay. Outputs are set to where the whole
+     * record leaves them, and only if they stand elsewhere, so none moves twice. It comes before any change.
      */
     public void redoLastRecord() {
         for (int point = 0; point < memory.points().size(); point++) {
             StoredTuple tuple = memory.output(point);
             if (tuple != null && !board.position(point).equals(Optional.of(tuple.value()))) {
-                align(point, requireNonNull(memory.outputAtBoot(point)).value());
+                int astray = point;
+                Value value = requireNonNull(memory.outputAtBoot(point)).value();
+                afterWrites(() -> align(astray, value));
             }
         }
         if (!lastEffects.isEmpty()) {
-            board.log().batch(lastStamp, true);
-            lastEffects.forEach(effect -> effect.log(board.log()));
+            afterWrites(() -> {
+                board.log().batch(lastStamp, true);
+                lastEffects.forEach(effect -> effect.log(board.log()));
+                lastEffects.clear();
+            });
         }
     }
 
@@ -132,7 +135,7 @@ public final class Journal implements ChangeLog {
 
     /** So much waits for flash that no more work should be taken on. */
     public boolean isBusy() {
-        return sealedEnd - writtenEnd + open.size() > RamBudget.UNWRITTEN_BYTES;
+        return unwrittenBytes + open.size() > RamBudget.UNWRITTEN_BYTES;
     }
 
     /** Ends a turn. The changes of turns that pass during one write share the next. */
@@ -140,35 +143,32 @@ public final class Journal implements ChangeLog {
         if (urgent && (sealed.isEmpty() || open.size() > RamBudget.UNWRITTEN_BYTES)) {
             seal();
         }
-        if (whenWritten != null) {
-            return;
-        }
-        Sealed record = sealed.peek();
-        Checkpoint checkpoint = checkpoints.peek();
-        if (record != null && record.end() - ringFreeTo <= layout.ringBytes()) {
-            writeRecord(record);
-        } else if (checkpoint != null && checkpoint.position <= writtenEnd) {
-            writePiece(checkpoint);
-        } else if (record != null) {
-            throw new IllegalStateException(
-                    "the ring is full at " + record.position + ", and no checkpoint can free it");
-        }
+        store.proceed();
     }
 
     /** The board has finished the write. */
     public void written() {
-        Runnable next = whenWritten;
-        whenWritten = null;
-        if (next != null) {
-            next.run();
+        int checkpoints = store.unfinishedCheckpoints();
+        if (store.written()) {
+            Sealed record = sealed.remove();
+            unwrittenBytes -= record.bytes;
+            reveal(record);
+        } else if (store.unfinishedCheckpoints() < checkpoints) {
+            memory.setCheckpointing(checkpoints > 1);
         }
     }
 
+    /** The radio has been given a frame. Flash is erased while that leaves, when it costs no charge and delays no answer. */
+    public void radioSends() {
+        store.radioSends();
+    }
+
     private void seal() {
-        byte[] changes = open.toArray();
-        byte[] bytes = FlashLayout.record(sealedEnd, changes);
-        sealed.add(new Sealed(sealedEnd, bytes, FlashLayout.stamp(sealedEnd, changes), openEffects, openAfterwards));
-        sealedEnd += bytes.length;
+        byte[] record = Records.of(sealedEnd, open.toArray());
+        sealed.add(new Sealed(record.length, Records.stamp(sealedEnd, record), openEffects, openAfterwards));
+        store.append(record);
+        sealedEnd += record.length;
+        unwrittenBytes += record.length;
         open.truncate(0);
         openEffects = new ArrayList<>();
         openAfterwards = new ArrayList<>();
@@ -177,46 +177,12 @@ public final class Journal implements ChangeLog {
     }
 
     private void takeCheckpointIfDue() {
-        if (sealedEnd - lastCheckpointTaken >= (long) CHECKPOINT_EVERY_BYTES * layout.boards()) {
+        if (store.wantsCheckpoint()) {
             ByteWriter changes = new ByteWriter();
             memory.checkpoint().forEach(change -> ChangeCodec.write(changes, change));
-            checkpoints.add(new Checkpoint(sealedEnd, layout.checkpoint(sealedEnd, changes.toArray())));
-            lastCheckpointTaken = sealedEnd;
+            store.checkpoint(sealedEnd, changes.toArray());
             memory.setCheckpointing(true);
         }
-    }
-
-    /** A record that runs past the end of the ring takes two writes. */
-    private void writeRecord(Sealed record) {
-        int from = (int) (writtenEnd - record.position);
-        int offset = (int) (writtenEnd % layout.ringBytes());
-        int length = Math.min(record.bytes.length - from, layout.ringBytes() - offset);
-        board.writeFlash(layout.ringStart() + offset, Arrays.copyOfRange(record.bytes, from, from + length));
-        whenWritten = () -> {
-            writtenEnd += length;
-            if (writtenEnd == record.end()) {
-                sealed.remove();
-                reveal(record);
-            }
-        };
-    }
-
-    private void writePiece(Checkpoint checkpoint) {
-        int from = checkpointBytesWritten;
-        // On a gateway's disk each piece costs a sync, whatever its size.
-        int pieceBytes = layout.boards() == 1 ? PIECE_BYTES : layout.slotBytes();
-        int to = Math.min(checkpoint.bytes.length, from + pieceBytes);
-        board.writeFlash((1 - slotInUse) * layout.slotBytes() + from, Arrays.copyOfRange(checkpoint.bytes, from, to));
-        whenWritten = () -> {
-            checkpointBytesWritten = to;
-            if (to == checkpoint.bytes.length) {
-                checkpoints.remove();
-                memory.setCheckpointing(!checkpoints.isEmpty());
-                checkpointBytesWritten = 0;
-                slotInUse = 1 - slotInUse;
-                ringFreeTo = checkpoint.position;
-            }
-        };
     }
 
     private void reveal(Sealed record) {

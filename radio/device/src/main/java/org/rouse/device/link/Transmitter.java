@@ -42,6 +42,7 @@ final class Transmitter {
         journal.afterWrites(() -> {
             handedUs = board.uptimeUs();
             frames.forEach(board::send);
+            journal.radioSends();
         });
     }
 

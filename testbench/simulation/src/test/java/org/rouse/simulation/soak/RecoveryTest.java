@@ -16,7 +16,7 @@ class RecoveryTest {
         assertThat(Recovery.isSpent(spent(2.7, 0))).isTrue();
         assertThat(Recovery.isSpent(spent(2, 0))).isFalse();
         assertThat(Recovery.isSpent(spent(5, 4))).isFalse();
-        assertThat(Recovery.isSpent(new Energy(0, "a/fan", 0, DAY_UC, DAY_UC, 0, 0, 0, 0, 0, 1.7 * DAY_UC)))
+        assertThat(Recovery.isSpent(new Energy(0, "a/fan", 0, DAY_UC, DAY_UC, 0, 0, 0, 0, 0, 0, 1.7 * DAY_UC)))
                 .isTrue();
     }
 
@@ -41,6 +41,6 @@ class RecoveryTest {
     }
 
     private static Energy spent(double days, double unavoidableDays) {
-        return new Energy(0, "a/fan", 0, days * DAY_UC, DAY_UC, 0, 0, 0, unavoidableDays * DAY_UC, 0, 0);
+        return new Energy(0, "a/fan", 0, days * DAY_UC, DAY_UC, 0, 0, 0, unavoidableDays * DAY_UC, 0, 0, 0);
     }
 }

@@ -20,8 +20,9 @@ final class Wear {
     private static final double BATTERY_UC = 2_400 * 3.6e6;
     /** 5.5 uA asleep, and 6 mA for the 1% of the time that a device listens by its schedule. */
     private static final double SCHEDULE_UA = 0.99 * 5.5 + 0.01 * 6_000;
-    /** 32 KiB, written evenly, for 10,000 erase cycles. */
-    private static final double FLASH_LIFE_BYTES = 32.0 * 1024 * 10_000;
+
+    private static final double FLASH_BYTES = 32 * 1024;
+    private static final double PAGE_LIFE_ERASES = 10_000;
 
     private static final double YEAR_S = 365.25 * 86_400;
 
@@ -54,7 +55,15 @@ final class Wear {
                 json.putObject("battery_years"),
                 totals,
                 energy -> BATTERY_UC / (SCHEDULE_UA + energy.extraUc() / seconds));
-        writeYears(json.putObject("flash_years"), totals, energy -> FLASH_LIFE_BYTES * seconds / energy.nvBytes());
+        writeYears(json.putObject("flash_years"), totals, energy -> PAGE_LIFE_ERASES * seconds / pageWear(energy));
+    }
+
+    /**
+     * The erases of the most worn page, less one that may be for what was written before time 0 or is still to be. A run too
+     * short to show that has only the bytes, spread over the pages as the journal spreads them.
+     */
+    private static double pageWear(Energy energy) {
+        return Math.max(energy.nvErases() - 1, energy.nvBytes() / FLASH_BYTES);
     }
 
     private static void writeYears(ObjectNode json, Collection<Energy> totals, ToDoubleFunction<Energy> lifeS) {
