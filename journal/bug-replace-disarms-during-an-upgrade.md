@@ -10,4 +10,4 @@
 
 **Cost.** Until the upgrade ends, these commands fetch and compile the site themselves.
 
-**Tests.** `EditsDuringAnUpgradeTest`, and the case `replace-disarms-during-an-upgrade`.
+**Tests.** `EditsDuringAnUpgradeTest`. Since 0.5.0 the command refuses every edit of such a cluster, and `HarmScreen` is gone.

@@ -7,7 +7,6 @@ import random
 import re
 import subprocess
 import time
-import unittest
 import urllib.error
 import urllib.request
 from urllib.parse import quote
@@ -15,7 +14,7 @@ from urllib.parse import quote
 from access import Access
 from browser import LOOPBACK
 from by_hand import ClusterCase, kill, type_in
-from campus import PATIENCE_S, ROOT, ROUSE, until
+from campus import PATIENCE_S, ROOT, until
 from ports import free_port
 
 ROOMS = ["b03/f1", "b03/f10", "b030/f1", "b04/f1"]
@@ -392,26 +391,3 @@ class SignInTest(ThreeBuildings):
         for node in self.coordinators:
             self.assertEqual(self.commit(secret, "put b03/f1/log (1)", node=node)["by"], "night")
             self.assertEqual(self.ask(secret, "/v1/bags/b030/f1/log", node=node)[0], 403)
-
-
-@unittest.skipUnless("ROUSE_0_3_0" in os.environ, "set ROUSE_0_3_0 to that release's launcher")
-class UpgradeTest(ThreeBuildings):
-    def test_no_token_has_limits_while_an_old_coordinator_could_miss_them(self):
-        self.launcher = os.environ["ROUSE_0_3_0"]
-        self.start_campus(SITE | {"rules/a.rules": "bag b03/f1/log\nbag b04/f1/log\n"})
-        old = self.rouse("token", "create", "old", "--role", "operator")["secret"]
-        self.launcher = ROUSE
-        for number in self.apis:
-            for node, limit in itertools.product(self.apis, ({"role": "operator@b03"}, {"expires": "2035-01-01T00:00:00Z"})):
-                self.assertEqual(self.ask(self.admin, "/v1/tokens", {"name": "early", **limit}, node)[0], 400)
-            kill(self.coordinators[number])
-            self.coordinators[number] = self.start_coordinator(number)
-            self.coordinators[number].printed("serves the API")
-        until("the upgrade", lambda: self.ask(self.admin, "/v1/status")[1]["cluster_version"] == 6)
-        scoped = self.token("operator@b03")
-        self.commit(old, "put b04/f1/log (1)")
-        self.assertEqual(self.run_lines(scoped, "put b04/f1/log (1)")[0], 403)
-
-        kill(self.coordinators[3])
-        self.launcher = os.environ["ROUSE_0_3_0"]
-        self.assertNotEqual(self.start_coordinator(3).process.wait(120), 0)

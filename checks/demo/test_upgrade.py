@@ -4,7 +4,6 @@ import os
 import signal
 import time
 import unittest
-from pathlib import Path
 
 from by_hand import ClusterCase, kill, type_in
 from campus import ROUSE, until
@@ -15,6 +14,7 @@ from visitors import Visitors
 FIRST_RELEASE = os.environ.get("ROUSE_0_1_0")
 SECOND_RELEASE = os.environ.get("ROUSE_0_2_0")
 THIRD_RELEASE = os.environ.get("ROUSE_0_3_0")
+FOURTH_RELEASE = os.environ.get("ROUSE_0_4_0")
 LAST_RELEASE = os.environ.get("ROUSE_0_4_1")
 NEXT_RELEASE = os.environ.get("ROUSE_NEXT")
 LAMPS = ["b1/lamp", "b1/pending", "b1/locked", "b1/slow", "b2/lamp"]
@@ -162,26 +162,6 @@ class UpgradeTest(ClusterCase):
         self.coordinators[3].stop()
         self.assertEqual(self.start_coordinator(3).process.wait(120), 70)
 
-    @unittest.skipUnless(THIRD_RELEASE, "set ROUSE_0_3_0 to the launcher of a build of 0.3.0")
-    def test_the_command_refuses_a_harmful_edit_that_a_catalog_of_the_third_release_would_take(self):
-        self.launcher = THIRD_RELEASE
-        self.write_site({**SITE, "rules/door.rules": SITE["rules/door.rules"].replace("rule admit", "rule admit; priority safety")})
-        self.issue(1)
-        self.start_coordinators()
-        self.rouse("apply", "site")
-        self.rouse("put", "b1/admitted", "(7)")
-
-        self.launcher = ROUSE
-        bacnet = Path(__file__).resolve().parents[2] / "examples/bacnet-fan/site"
-        self.assertIn("finish the upgrade first", self.run_rouse("apply", str(bacnet)).stderr)
-        self.write_site({"rules/door.rules": "bag b1/other"})
-        refused = self.run_rouse("apply", "site")
-        self.assertEqual(refused.returncode, 2)
-        self.assertRegex(refused.stderr, "admit would be disarmed.*\n.*b1/admitted would lose 1 tuple")
-        self.assertEqual(self.tuples("b1/admitted"), [[7]])
-        self.assertEqual(self.rouse("apply", "site", "--disarm", "admit", "--drop-tuples", "b1/admitted")["version"], 2)
-        self.assertIn("b1/other would lose any tuple that is put just before", self.run_rouse("rollback").stderr)
-
     @unittest.skipUnless(LAST_RELEASE, "set ROUSE_0_4_1 to the launcher of a build of 0.4.1")
     def test_firmware_of_the_last_release_is_served_and_its_flash_opens_on_the_new(self):
         def hold_both(level):
@@ -238,7 +218,15 @@ class UpgradeTest(ClusterCase):
 
     @unittest.skipUnless(SECOND_RELEASE, "set ROUSE_0_2_0 to the launcher of a build of 0.2.0")
     def test_nodes_of_the_second_release_are_refused_until_all_are_upgraded(self):
-        self.launcher = SECOND_RELEASE
+        self.upgrade_too_gradually(SECOND_RELEASE, "0.2.0")
+
+    @unittest.skipUnless(FOURTH_RELEASE, "set ROUSE_0_4_0 to the launcher of a build of 0.4.0")
+    def test_nodes_of_the_fourth_release_are_refused_until_all_are_upgraded(self):
+        self.upgrade_too_gradually(FOURTH_RELEASE, "0.4.0")
+
+    def upgrade_too_gradually(self, launcher, release):
+        """One node at a time. No entry of a new node reaches an old one, which would stop at it."""
+        self.launcher = launcher
         self.write_site(SITE)
         self.issue(3)
         old = self.start_coordinators()
@@ -248,12 +236,15 @@ class UpgradeTest(ClusterCase):
 
         self.launcher = ROUSE
         old[1].stop()
-        self.start_coordinator(1).printed("runs release 0.2.0.*Stop every coordinator and gateway")
-        for number in 2, 3:
-            kill(old[number])
-        for number in 2, 3:
-            self.start_coordinator(number)
-        until("the gateway to be named", lambda: "b1/gw runs release 0.2.0" in self.run_rouse("alarms").stdout)
+        self.start_coordinator(1).printed(f"runs release {release}.*Stop every coordinator and gateway")
+        self.assertEqual([old[number].process.poll() for number in (2, 3)], [None, None])
+        kill(old[2])
+        self.start_coordinator(2).printed(f"coordinator-3 runs release {release}")
+        self.assertIsNone(old[3].process.poll())
+        kill(old[3])
+        self.start_coordinator(3)
+        until("the version to rise", lambda: self.rouse("status")["cluster_version"] > 5)
+        until("the gateway to be named", lambda: f"b1/gw runs release {release}" in self.run_rouse("alarms").stdout)
         kill(gateway)
         self.start_gateway("b1/gw")
         cell = self.start_devices()
@@ -302,7 +293,6 @@ class UpgradeTest(ClusterCase):
         cell.printed("b1/door publish")
         self.launcher = ROUSE
         self.start_coordinators()
-        # Under the first release's cluster version a put goes beneath a hold, so the badge must come after the rise.
         until("the version to rise", lambda: self.rouse("status")["cluster_version"] > 5)
         self.start_gateway("b1/gw")
         for firmware in cell, pending:

@@ -20,7 +20,7 @@ with Cluster(FILES, coordinators=1, clocks=True, program=os.environ["ROUSE_0_4_0
     node.kill(signal.SIGTERM)
     c.program = ROUSE
     c.start([node])
-    until("the new cluster version", lambda: c.get("/v1/status").get("cluster_version", 0) >= 5)
+    until("the new cluster version", lambda: c.get("/v1/status").get("cluster_version", 0) >= 6)
     page = c.get("/v1/trends", name="b/room/co2.ppm", since=SINCE)
     values = [row.get("value") for row in page["series"][0]["rows"]]
     verdict(page["incomplete"] or {400, 500} <= set(values), "400 and 500, or an incomplete trend", f"{values}, incomplete: {page['incomplete']}")

@@ -29,7 +29,7 @@ lab.must("txn", "--wait", 'put a/fan ("speed", 0)', 'put b/fan ("speed", 0)')
 lab.program = ROUSE
 lab.kill("c1", signal.SIGTERM)
 lab.coordinator(1)
-until("the new cluster version", lambda: lab.call("GET", "/v1/status").get("cluster_version", 0) >= 4)
+until("the new cluster version", lambda: lab.call("GET", "/v1/status").get("cluster_version", 0) >= 6)
 lab.kill("gateway", signal.SIGTERM)
 lab.gateway()
 need(not within(8, lambda: restarted()), "the upgrade itself fired a rule")

@@ -18,7 +18,7 @@ lab.start(gateway=False)
 lab.program = ROUSE
 lab.kill("c1", signal.SIGTERM)
 lab.coordinator(1)
-until("the new cluster version", lambda: lab.call("GET", "/v1/status").get("cluster_version", 0) >= 5)
+until("the new cluster version", lambda: lab.call("GET", "/v1/status").get("cluster_version", 0) >= 6)
 lab.must("backup", "saved", "--patience", "120")
 lab.wipe(1)
 lab.coordinator(1)

@@ -16,7 +16,6 @@ public final class ActionLog {
     public static final String AFTER_A_LOST_CLUSTER = "making the shards for a restore";
 
     private static final int LONGEST_TEXT = 500;
-    private static final int ORDER_IDS_SINCE_VERSION = 5;
 
     private final ArrayDeque<Action> kept = new ArrayDeque<>();
     private final List<Action> undoings = new ArrayList<>();
@@ -30,13 +29,6 @@ public final class ActionLog {
                 .setSubject(shortened(subject))
                 .setDetail(shortened(detail))
                 .build();
-    }
-
-    /** With the id of the order behind it, if the log can hold that. */
-    public static Action ordered(Action action, long orderId, int clusterVersion) {
-        return clusterVersion >= ORDER_IDS_SINCE_VERSION
-                ? action.toBuilder().setOrderId(orderId).build()
-                : action;
     }
 
     /** What has been done for the order. Zero names none. */

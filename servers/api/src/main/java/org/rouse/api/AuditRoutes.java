@@ -48,7 +48,7 @@ final class AuditRoutes {
             throw Buildings.mayLackSome(coordinator);
         }
         List<String> buildings = only == null ? Buildings.audited(coordinator) : Buildings.chosen(coordinator, only);
-        Buildings.requireRecords(coordinator);
+
         Recall.Builder wanted = HistoryRoutes.recall(fields);
         AuditQuery query = AuditQuery.newBuilder()
                 .setName(wanted.getName())

@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.catalog.Directories;
-import org.rouse.coordinator.volumes.VolumeHost;
 import org.rouse.rules.Names;
 
 /** The buildings that a request is put to. */
@@ -37,15 +36,6 @@ final class Buildings {
     /** The same, but a site that is alone goes by the buildings that it knows. Its own are among them. */
     static List<String> allKnown(Coordinator coordinator) {
         return isAlone(coordinator) ? all(coordinator) : allForSure(coordinator);
-    }
-
-    /** A leader of the earlier release keeps neither. */
-    static void requireRecords(Coordinator coordinator) {
-        if (coordinator.clusterVersion() < VolumeHost.FIRST_VERSION) {
-            throw new Rejection(
-                    Kind.UNAVAILABLE,
-                    "the audit and the trends can be read once every coordinator is known to run this release; start or upgrade them all");
-        }
     }
 
     static boolean isAlone(Coordinator coordinator) {

@@ -51,7 +51,7 @@ final class TrendRoutes {
         }
         String building = Names.building(name);
         List<String> asked = Buildings.chosen(coordinator, building);
-        Buildings.requireRecords(coordinator);
+
         TrendQuery.Builder query = TrendQuery.newBuilder()
                 .setName(name)
                 .setSinceUs(wanted.getSinceUs())

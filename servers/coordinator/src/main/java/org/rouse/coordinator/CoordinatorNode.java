@@ -392,10 +392,7 @@ public final class CoordinatorNode implements Coordinator {
 
     @Override
     public CompletableFuture<Void> createToken(TokenGrant token, String secret, String by) {
-        // A catalog's leader of an earlier release would not object.
-        if (!token.isPlain() && hostedGroups.directory().getVersion() > 0 && clusterVersion() < Tokens.LIMITS_VERSION) {
-            return CompletableFuture.failedFuture(new MistakeException(Tokens.UPGRADE_FIRST));
-        }
+
         return change(
                 CatalogRequest.newBuilder().setBy(by).setCreateToken(Tokens.stored(token, TokenGrant.hash(secret))));
     }
@@ -573,7 +570,7 @@ public final class CoordinatorNode implements Coordinator {
     private void ask(CatalogRequest.Builder request, CompletableFuture<?> toFail, Consumer<CatalogReply> success) {
         // Judged now, not on the loop: until then this node cannot know that the caller's token has been revoked.
         boolean starting = hostedGroups.directory().getVersion() == 0;
-        long id = orderKey.idOf(request.build(), clusterVersion());
+        long id = orderKey.idOf(request.build());
         hostedGroups.loop().execute(() -> {
             Group catalog = hostedGroups.group(Directories.CATALOG);
             if (!awaited.getAsBoolean()) {

@@ -67,7 +67,7 @@ final class GroupFactory {
         if (name.equals(Directories.CATALOG)) {
             loadByLoop[0]++;
             Supplier<VolumeStore<AuditRecord>> audit =
-                    once(() -> new VolumeStore<>(name, new AuditFormat(), loop, volumes, () -> keepersOfVolumes(name)));
+                    once(() -> new VolumeStore<>(name, new AuditFormat(), loop, volumes, () -> historians(name)));
             return new Group(
                     placement,
                     loop,
@@ -79,8 +79,7 @@ final class GroupFactory {
         // Handing work to another thread costs more than it saves, unless that thread would be idle.
         Loop leaders = loadByLoop.length >= 2 * groupCount - 1 ? leastLoadedLoop(placement) : null;
         SplittableRandom seeds = random.split();
-        Supplier<BuildingRecords> records =
-                once(() -> new BuildingRecords(name, own, volumes, () -> keepersOfVolumes(name)));
+        Supplier<BuildingRecords> records = once(() -> new BuildingRecords(name, own, volumes, () -> historians(name)));
         return new Group(
                 placement,
                 own,
@@ -116,10 +115,6 @@ final class GroupFactory {
             }
             return made.get(0);
         };
-    }
-
-    private List<String> keepersOfVolumes(String group) {
-        return hostedGroups.clusterVersion() >= VolumeHost.FIRST_VERSION ? historians(group) : List.of();
     }
 
     /** The holders, but for those that are dead and being removed, whom nobody should wait for. */

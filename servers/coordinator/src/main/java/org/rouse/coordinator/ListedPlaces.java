@@ -39,9 +39,7 @@ final class ListedPlaces {
         String self = hostedGroups.self();
         Place own = Places.respelt(directory, of(self));
         Runnable again = () -> hostedGroups.loop().after(LOOK_EVERY_US, () -> keepOnRecord(hostedGroups, record));
-        if (hostedGroups.clusterVersion() < Places.SINCE_VERSION
-                || !places.containsKey(self)
-                || own.equals(Places.of(directory, self))) {
+        if (!places.containsKey(self) || own.equals(Places.of(directory, self))) {
             again.run();
             return;
         }

@@ -86,7 +86,7 @@ final class NodeAlarms {
     }
 
     /** Empty but for the first building. */
-    List<Alarm> ofTheCluster(String building) {
+    private List<Alarm> ofTheCluster(String building) {
         Directory directory = hostedGroups.directory();
         return directory.getBuildingsCount() == 0 || !directory.getBuildings(0).equals(building)
                 ? List.of()

@@ -9,10 +9,10 @@ import org.rouse.shard.state.Hashes;
 record OrderKey(String key) {
     static final OrderKey NONE = new OrderKey("");
 
-    /** Each try draws its own secret for a token. A catalog's leader of 0.4.0 would call a repeat done, though its secret is void. */
-    long idOf(CatalogRequest request, int clusterVersion) {
+    /** Each try draws its own secret for a token.  */
+    long idOf(CatalogRequest request) {
         return idOfStep(
-                request.hasCreateToken() && clusterVersion >= 5
+                request.hasCreateToken()
                         ? request.getCreateToken().toBuilder().clearHash().build()
                         : request);
     }

@@ -19,8 +19,6 @@ import org.rouse.coordinator.proto.Result;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
-import org.rouse.messages.proto.ShardStatus;
-import org.rouse.shard.state.RaisedAlarms;
 import org.rouse.site.Place;
 
 /** Asks every shard's leader for its status, and adds what the heartbeats say. It runs on the node's first loop. */
@@ -74,23 +72,9 @@ final class StatusSurvey {
                         group.placement().getHoldersCount() > group.placement().getWantedCount(),
                         hiding != null,
                         group.placement().getHoldersList(),
-                        reply.hasStatus() ? withClusterAlarms(reply.getStatus()) : null,
+                        reply.hasStatus() ? reply.getStatus() : null,
                         reply.getUnavailable()));
         finishIfAllAnswered();
-    }
-
-    /** A leader of release 0.3.0 does not raise them, not even the one that says that it is still there. */
-    private ShardStatus withClusterAlarms(ShardStatus status) {
-        if (hostedGroups.clusterVersion() >= RaisedAlarms.LIVES_VERSION) {
-            return status;
-        }
-        ShardStatus.Builder whole = status.toBuilder();
-        hostedGroups.alarms().ofTheCluster(status.getBuilding()).stream()
-                .filter(own -> status.getAlarmsList().stream()
-                        .noneMatch(told -> told.getKind().equals(own.getKind())
-                                && told.getSubject().equals(own.getSubject())))
-                .forEach(whole::addAlarms);
-        return whole.build();
     }
 
     private void finishIfAllAnswered() {

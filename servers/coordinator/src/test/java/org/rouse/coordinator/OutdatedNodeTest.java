@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.rouse.coordinator.proto.Gossip;
 import org.rouse.coordinator.proto.Heartbeat;
 
-/** Coordinators of 0.2.0, played by their heartbeats, beside those of this release on the same cluster's disks. */
+/** Coordinators of 0.4.0, played by their heartbeats, beside those of this release on the same cluster's disks. */
 class OutdatedNodeTest {
     private final TestOperator site = new TestOperator(5, 3, 1);
 
@@ -19,12 +19,11 @@ class OutdatedNodeTest {
         Version2Disks.load(site, "first");
         List<byte[]> sentToOld = runOldRelease(2, 3, 4, 5);
         site.start(1);
-        site.waitS(1);
-        sentToOld.clear();
+
         site.waitS(10);
 
         assertThat(site.put(1, "b1", "k").getUnavailable())
-                .contains("coordinator-2 runs release 0.2.0", "Stop every coordinator and gateway");
+                .contains("coordinator-2 runs release 0.4.0", "Stop every coordinator and gateway");
         assertThat(sentToOld).isEmpty();
     }
 
@@ -33,8 +32,7 @@ class OutdatedNodeTest {
         Version2Disks.load(site, "first");
         List<byte[]> sentToOld = runOldRelease(3);
         site.start(1, 2, 4, 5);
-        site.waitS(1);
-        sentToOld.clear();
+
         site.waitS(10);
 
         assertThat(site.put(1, site.buildingOn(3), "without it").getUnavailable())
@@ -61,8 +59,8 @@ class OutdatedNodeTest {
     private static void beat(TestCluster.Life life, List<byte[]> received) {
         byte[] beat = Gossip.newBuilder()
                 .setHeartbeat(Heartbeat.newBuilder()
-                        .setRelease("0.2.0")
-                        .setNewestVersion(2)
+                        .setRelease("0.4.0")
+                        .setNewestVersion(4)
                         .setDirectoryVersion(2))
                 .build()
                 .toByteArray();

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import org.rouse.platform.Loop;
@@ -39,7 +40,7 @@ final class FailureDetector {
     private final LoopLags lags = new LoopLags();
     private final Map<String, Peer> peers = new ConcurrentSkipListMap<>();
     private final Map<Runnable, List<String>> watchers = new LinkedHashMap<>();
-    private final Set<StandIn> standIns = new LinkedHashSet<>();
+    private final Set<String> working = ConcurrentHashMap.newKeySet();
     private volatile long token;
     private volatile long lookedUs;
     private volatile long listeningSinceUs;
@@ -67,7 +68,7 @@ final class FailureDetector {
         return token;
     }
 
-    /** Zero unless the node's beats are coming. Release 0.3.0 sends none. */
+    /** Zero unless the node's beats are coming.  */
     long tokenOf(String node) {
         Peer peer = peers.get(node);
         return peer == null ? 0 : peer.token;
@@ -113,9 +114,13 @@ final class FailureDetector {
         });
     }
 
-    /** Has it look after a member that is awake, until it is dismissed. */
-    void employ(StandIn standIn) {
-        loop.execute(() -> standIns.add(standIn));
+    /** Has it look keenly until the group {@link #rests}. */
+    void works(String group) {
+        working.add(group);
+    }
+
+    void rests(String group) {
+        working.remove(group);
     }
 
     /** Wakes the other members of all this node's groups. */
@@ -147,17 +152,15 @@ final class FailureDetector {
         }
         listeningSinceUs = listeningSinceUs();
         long nowUs = loop.nowUs();
-        boolean isRound = Math.floorDiv(nowUs, LOOK_US) != Math.floorDiv(lookedUs, LOOK_US);
+
         lookedUs = nowUs;
         peers.forEach(this::judge);
         if (nowUs >= beatDueUs) {
             beatDueUs = nowUs + BEAT_US - Math.floorMod(nowUs, BEAT_US);
             beat(nowUs);
         }
-        if (isRound) {
-            standIns.removeIf(standIn -> !standIn.look(nowUs));
-        }
-        long everyUs = standIns.isEmpty() ? LOOK_US : KEEN_LOOK_US;
+
+        long everyUs = working.isEmpty() ? LOOK_US : KEEN_LOOK_US;
         loop.after(everyUs - Math.floorMod(nowUs, everyUs), this::look);
     }
 

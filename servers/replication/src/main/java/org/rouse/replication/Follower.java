@@ -129,12 +129,6 @@ final class Follower {
                 && outbox.boot().hasRejoined();
     }
 
-    /** The answers wait in the leader's queue, and show it afterwards that it still has its majority. */
-    void leaderIsBusy() {
-        raft.heardLeaderAgain();
-        reportDue = true;
-    }
-
     void agreesUpTo(long index) {
         if (index >= snapshotIndex && !saving && incoming.next() > 0) {
             incoming = store.receive();

@@ -161,10 +161,6 @@ final class FollowerProgress {
         hurried = true;
     }
 
-    void heardBusy() {
-        heardUs = memberContext.nowUs();
-    }
-
     void send() {
         if (snapshot == null && lastSent.getIndex() + 1 < raft.firstIndex() && inFlight.isEmpty()) {
             beginSnapshot();

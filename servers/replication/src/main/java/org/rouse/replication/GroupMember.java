@@ -42,7 +42,7 @@ final class GroupMember implements Member {
     private final Runnable onStop;
     private final GroupStore store;
     private final Inbox inbox;
-    private final StandIn standIn;
+
     private MemberIncarnation boot;
     private Roles roles;
     private volatile MemberStatus status;
@@ -71,7 +71,7 @@ final class GroupMember implements Member {
         this.onStop = onStop;
         alert = () -> later(this::tick);
         inbox = new Inbox(memberContext.group());
-        standIn = new StandIn(memberContext);
+
         store = new GroupStore(
                 memberContext.group(), log, this::later, memberContext::nowUs, () -> roles.filesInTransit());
         boot = new MemberIncarnation(memberContext);
@@ -265,7 +265,7 @@ final class GroupMember implements Member {
             memberContext.loop().execute(() -> end(remove));
         } else if (!stopped) {
             stopped = true;
-            standIn.dismiss();
+            memberContext.failureDetector().rests(memberContext.group());
             memberContext.failureDetector().watch(alert, memberContext.loop(), List.of());
             if (roles.raft().isLeader()) {
                 memberContext.failureDetector().renewToken();
@@ -331,7 +331,7 @@ final class GroupMember implements Member {
         resting = roles.isResting();
         if (resting) {
             ticker.cancel();
-            standIn.dismiss();
+            memberContext.failureDetector().rests(memberContext.group());
             return;
         }
         if (status.leader() != null) {
@@ -431,6 +431,6 @@ final class GroupMember implements Member {
     }
 
     private Roles newRoles(StoredLog stored) {
-        return new Roles(memberContext, boot, machine, store, stored, standIn, this::installed);
+        return new Roles(memberContext, boot, machine, store, stored, this::installed);
     }
 }

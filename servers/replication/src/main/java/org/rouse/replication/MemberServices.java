@@ -7,7 +7,7 @@ import org.rouse.platform.Loop;
 /**
  * What works for a node's members beside their own loops.
  *
- * @param standIn a loop that nothing keeps busy, which speaks for the members whose own loops are
+ * @param standIn a loop that nothing keeps busy, which watches the other nodes for the members
  * @param background encodes snapshots
  * @param reluctant whether this node would rather that another won the next election; asked from any thread
  */

@@ -206,7 +206,7 @@ final class Raft {
         heardLeaderAgain();
     }
 
-    void heardLeaderAgain() {
+    private void heardLeaderAgain() {
         node.leaderHeartbeatReceived();
     }
 

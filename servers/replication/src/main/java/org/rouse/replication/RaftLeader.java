@@ -176,21 +176,10 @@ final class RaftLeader {
         }
     }
 
-    void heardBusy(String node) {
-        FollowerProgress feed = feeds.get(node);
-        if (feed != null) {
-            feed.heardBusy();
-        }
-    }
-
     List<SharedFile> filesInTransit() {
         return feeds.values().stream()
                 .flatMap(feed -> feed.filesInTransit().stream())
                 .toList();
-    }
-
-    List<String> followers() {
-        return List.copyOf(feeds.keySet());
     }
 
     void tick() {

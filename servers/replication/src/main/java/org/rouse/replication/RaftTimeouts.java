@@ -8,7 +8,7 @@ import org.rouse.replication.store.GroupStore;
  * links, its disk and the nodes' loops. No safety rests on them.
  */
 final class RaftTimeouts {
-    /** A leader sends something every 100 ms, and its {@link StandIn} may take 150 ms more to step in. */
+    /** A leader sends something every 100 ms, and a short stall of its loop adds to that. */
     private static final long SILENCE_US = 400_000;
 
     private static final long LOYAL_US = 300_000;

@@ -36,7 +36,7 @@ final class Roles {
     private final Raft raft;
     private final MemberSender outbox;
     private final Election election;
-    private final StandIn standIn;
+
     private final Consumer<StoredLog> replace;
     private @Nullable RaftLeader leader;
     private @Nullable Follower follower;
@@ -49,9 +49,8 @@ final class Roles {
             ReplayingMachine machine,
             GroupStore store,
             StoredLog stored,
-            StandIn standIn,
             Consumer<StoredLog> replace) {
-        this.standIn = standIn;
+
         this.memberContext = memberContext;
         this.boot = boot;
         this.machine = machine;
@@ -126,13 +125,8 @@ final class Roles {
             case VOTE_ASK -> election.asked(from, message);
             case VOTE_ANSWER -> election.answered(from, message);
             case REMINDER -> election.heardOfLog(from, message.getReminder());
-            case BUSY -> {
-                if (current && leader != null) {
-                    leader.heardBusy(from);
-                } else if (current && from.equals(raft.leader())) {
-                    follower(from, term).leaderIsBusy();
-                }
-            }
+
+            case BUSY -> {}
             case APPEND -> {
                 if (current) {
                     raft.clockBounds().hear(term, message.getAppend());
@@ -175,7 +169,7 @@ final class Roles {
             }
             election.tick();
         }
-        briefStandIn();
+        memberContext.failureDetector().works(memberContext.group());
     }
 
     /** Whether nothing can happen without a message, a call or the {@link FailureDetector}'s news. */
@@ -322,13 +316,7 @@ final class Roles {
         if (heir != null) {
             leader.keepFor(heir);
         }
-        briefStandIn();
-    }
-
-    private void briefStandIn() {
-        String followed = raft.leader();
-        List<String> nodes = leader != null ? leader.followers() : followed == null ? List.of() : List.of(followed);
-        standIn.brief(nodes, outbox.seal(Envelope.newBuilder().setBusy(true)));
+        memberContext.failureDetector().works(memberContext.group());
     }
 
     private void apply(long index) {

@@ -3,7 +3,6 @@ package org.rouse.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -35,22 +34,14 @@ class EditsDuringAnUpgradeTest {
     private final List<String> changes = new CopyOnWriteArrayList<>();
 
     @Test
-    void aWorkingUnitOfASafetyRuleIsReplacedOnlyWithConsent() throws IOException {
-        assertThat(rouse("replace", "h/smoke").err()).contains("--disarm fire");
-        assertThat(changes).isEmpty();
-        assertThat(rouse("replace", "h/smoke", "--disarm", "fire").code()).isZero();
-        assertThat(rouse("replace", "h/pump").code()).isZero();
-        assertThat(changes).hasSize(2);
-    }
-
-    @Test
-    void aLooserInterlockIsRefused(@TempDir Path folder) throws IOException {
+    void nothingIsEdited(@TempDir Path folder) throws IOException {
         Files.createDirectory(folder.resolve("rules"));
         for (Map.Entry<String, String> file : FILES.entrySet()) {
-            Files.writeString(folder.resolve(file.getKey()), file.getValue().replace("> 0", "> 90"));
+            Files.writeString(folder.resolve(file.getKey()), file.getValue());
         }
 
-        assertThat(rouse("apply", folder.toString()).err()).contains("--disarm dry");
+        assertThat(rouse("apply", folder.toString()).err()).contains("upgrade it first");
+        assertThat(rouse("replace", "h/smoke").err()).contains("upgrade it first");
         assertThat(changes).isEmpty();
     }
 
@@ -69,24 +60,15 @@ class EditsDuringAnUpgradeTest {
     }
 
     private void answer(HttpExchange exchange) throws IOException {
-        boolean isUnknown = new String(exchange.getRequestBody().readAllBytes(), UTF_8).contains("\"disarm\":[\"");
-        if (!exchange.getRequestMethod().equals("GET") && !isUnknown) {
+
+        if (!exchange.getRequestMethod().equals("GET")) {
             changes.add(exchange.getRequestURI().getPath());
         }
-        String json =
-                switch (exchange.getRequestURI().getPath()) {
-                    case "/v1/status" ->
-                        "{\"site_version\": 1, \"cluster_version\": 4, \"coordinators\": [], \"buildings\": []}";
-                    case "/v1/site/versions/1" -> new ObjectMapper().writeValueAsString(Map.of("files", FILES));
-                    case "/v1/devices" ->
-                        "{\"rows\": [{\"name\": \"h/smoke\", \"health\": \"ok\", \"tuples\": [], \"standing\": []}], \"missing\": []}";
-                    default ->
-                        isUnknown
-                                ? "{\"error\": \"mistake\", \"message\": \"'disarm' means nothing here\"}"
-                                : "{\"unit\": 1}";
-                };
+        String json = exchange.getRequestURI().getPath().equals("/v1/status")
+                ? "{\"site_version\": 1, \"cluster_version\": 4, \"coordinators\": [], \"buildings\": []}"
+                : "{\"unit\": 1}";
         byte[] body = json.getBytes(UTF_8);
-        exchange.sendResponseHeaders(isUnknown ? 400 : 200, body.length);
+        exchange.sendResponseHeaders(200, body.length);
         exchange.getResponseBody().write(body);
         exchange.close();
     }

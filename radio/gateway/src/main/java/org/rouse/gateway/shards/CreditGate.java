@@ -61,10 +61,7 @@ final class CreditGate {
     private boolean toldOfAny;
 
     private boolean toldOfUnyielding;
-    /** A leader of release 0.3.0 grants no credits, and takes one report in each such time. */
-    private long gapUs;
 
-    private long passedUs = Long.MIN_VALUE / 2;
     private boolean looking;
 
     /** The way to the leader. */
@@ -96,10 +93,10 @@ final class CreditGate {
     }
 
     void hear(ShardBatch batch) {
-        needsCredits = batch.hasCredits() || batch.getReportGapMs() > 0;
+        needsCredits = batch.hasCredits();
         economises = needsCredits || batch.getBeatMs() > 0;
         takesSummaries = batch.getTakesSummaries();
-        gapUs = batch.hasCredits() ? 0 : batch.getReportGapMs() * 1_000L;
+
         if (!waiting.isEmpty()) {
             batch.getItemsList().forEach(this::dropLogged);
         }
@@ -196,7 +193,7 @@ final class CreditGate {
     private void lookLater() {
         if (!looking && !waiting.isEmpty()) {
             looking = true;
-            loop.after(gapUs > 0 ? Math.min(gapUs, LOOK_EVERY_US) : LOOK_EVERY_US, this::look);
+            loop.after(LOOK_EVERY_US, this::look);
         }
     }
 
@@ -208,10 +205,7 @@ final class CreditGate {
                 pass(report);
             }
         }
-        if (gapUs > 0 && !waiting.isEmpty() && nowUs - passedUs >= gapUs) {
-            passedUs = nowUs;
-            passNext();
-        }
+
         lookLater();
     }
 

@@ -150,17 +150,6 @@ class CreditGateTest {
     }
 
     @Test
-    void aLeaderOfTheLastReleaseGetsOneReportInEachOfItsGaps() {
-        creditGate.hear(ShardBatch.newBuilder().setReportGapMs(1_000).build());
-        sample(1, 1);
-        sample(2, 1);
-        sample(3, 1);
-        clock.advance(1_500_000);
-
-        assertThat(passed).hasSize(2);
-    }
-
-    @Test
     void aSafetyRulesDeviceNeverWaits() {
         sample(SMOKE, 1);
 

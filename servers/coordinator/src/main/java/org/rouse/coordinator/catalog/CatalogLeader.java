@@ -28,7 +28,6 @@ import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.coordinator.proto.StoredToken;
 import org.rouse.messages.ActionLog;
-import org.rouse.messages.Reasons;
 import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.AuditPage;
 import org.rouse.messages.proto.Warrant;
@@ -386,12 +385,12 @@ final class CatalogLeader {
                 fact.setAuditRestored(change.restored);
             }
             if (change.action != null) {
-                int version = ClusterVersions.of(fact.getDirectory());
-                Action action = Reasons.given(change.action, change.action.getWhy(), version);
                 fact.setAction(
                         CatalogEpochs.isForced(fact.getSite().getSite())
-                                ? Reasons.undoing(action, state.lastActionUs(), version)
-                                : action);
+                                ? change.action.toBuilder()
+                                        .setUndoesAfterUs(state.lastActionUs())
+                                        .build()
+                                : change.action);
             }
             fact.setFormat(ClusterVersions.of(fact.getDirectory()));
             host.release().requireWritable(fact.getFormat(), fact.build());

@@ -39,9 +39,7 @@ public final class KeptSites implements SiteMap {
         for (Placement.Builder shard : next.getShardsBuilderList()) {
             List<StoreBag> own = byBuilding.getOrDefault(shard.getGroup(), List.of());
             shard.clearStoreBags().addAllStoreBags(hashes(own.stream())).clearDerivedBags();
-            if (directory.getClusterVersion() >= 5) {
-                shard.addAllDerivedBags(hashes(own.stream().filter(bag -> bag.derivation() != null)));
-            }
+            shard.addAllDerivedBags(hashes(own.stream().filter(bag -> bag.derivation() != null)));
         }
         return next.build();
     }

@@ -43,10 +43,10 @@ final class MatchCarrier {
         this.host = host;
         this.refusal = refusal;
         changes.forEach(change -> this.changes.put(change.after().getBuilding(), change));
-        boolean isPossible = clusterVersion >= RuleSuccessors.VERSION;
-        inheritances = isPossible ? successors.inheritances(clusterVersion) : new TreeMap<>();
+
+        inheritances = successors.inheritances(clusterVersion);
         successors.same().forEach((rule, heir) -> {
-            if (isPossible && !rule.home().equals(heir.home())) {
+            if (!rule.home().equals(heir.home())) {
                 unasked.computeIfAbsent(rule.home(), any -> new LinkedHashMap<>())
                         .put(rule.id(), heir);
             }

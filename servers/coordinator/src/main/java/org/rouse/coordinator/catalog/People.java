@@ -18,7 +18,7 @@ import org.rouse.rules.Owners;
  * records in the audit outlast their sessions.
  */
 public final class People {
-    private static final int FIRST_VERSION = 5;
+
     /** Beyond this, whoever has not signed in for longest is forgotten. */
     private static final int MOST = 5_000;
 
@@ -63,13 +63,6 @@ public final class People {
                 .max(Comparator.comparingInt(String::length));
     }
 
-    /** The token as the directory's version can log it. */
-    static StoredToken loggable(Directory directory, StoredToken token) {
-        return ClusterVersions.of(directory) >= FIRST_VERSION
-                ? token
-                : token.toBuilder().clearIdentity().build();
-    }
-
     /** Notes a new session's person. The node that chose the name may have been behind, so this checks it. */
     static Directory with(Directory directory, StoredToken token) {
         Person own = Person.newBuilder()
@@ -94,9 +87,7 @@ public final class People {
 
     /** Adds a backup's people, but for any whose name or identity the directory has. */
     static Directory restored(Directory directory, List<Person> saved) {
-        if (!saved.isEmpty() && ClusterVersions.of(directory) < FIRST_VERSION) {
-            throw new Objection("not every coordinator can read this backup; finish the upgrade first");
-        }
+
         Set<String> known = new HashSet<>();
         directory.getPeopleList().forEach(person -> known.addAll(List.of(person.getName(), person.getIdentity())));
         Stream<Person> others = saved.stream()

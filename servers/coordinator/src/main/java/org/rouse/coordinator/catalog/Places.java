@@ -20,8 +20,6 @@ import org.rouse.site.SiteFiles;
 
 /** Where the directory says that coordinators stand and buildings are kept, and the changes to that. */
 public final class Places {
-    /** The first cluster version whose directory can hold places. */
-    public static final int SINCE_VERSION = 4;
 
     private static final int USUAL_AT_A_SITE = 3;
 
@@ -67,11 +65,9 @@ public final class Places {
         return group.getReplicas() != 0 ? group.getReplicas() : group.getSite().isEmpty() ? usual : USUAL_AT_A_SITE;
     }
 
-    /** It moves no replica, and does nothing while some coordinator could not read a place. */
+    /** It moves no replica. */
     static Directory withPlace(Directory directory, String node, Place given) {
-        if (ClusterVersions.of(directory) < SINCE_VERSION) {
-            return directory;
-        }
+
         Place place = respelt(directory, given);
         Directory.Builder next = directory.toBuilder();
         next.getCoordinatorsBuilder(Directories.requireSeat(directory, node))
@@ -110,11 +106,7 @@ public final class Places {
 
     /** Why this cluster cannot keep the buildings where buildings.csv says. */
     static List<String> objections(Directory directory, Map<String, Residence> residences) {
-        if (ClusterVersions.of(directory) < SINCE_VERSION
-                && !residences.values().stream().allMatch(Residence.USUAL::equals)) {
-            return List.of(
-                    SiteFiles.BUILDINGS + ": not every coordinator knows this table yet; finish the upgrade first");
-        }
+
         Directory.Builder listed = directory.toBuilder().clearShards().clearCells();
         residences.keySet().forEach(building -> listed.addShardsBuilder().setGroup(building));
         return shortages(

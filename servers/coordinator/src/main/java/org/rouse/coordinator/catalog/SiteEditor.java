@@ -186,7 +186,7 @@ final class SiteEditor {
             if (edit.onlyChecks) {
                 return () -> DisableCarrier.check(host, moves, refusal);
             }
-            TupleLosses losses = new TupleLosses(changes, edit.editWaivers, ClusterVersions.of(directory));
+            TupleLosses losses = new TupleLosses(changes, edit.editWaivers);
             MatchCarrier matches = new MatchCarrier(host, changes, successors, ClusterVersions.of(directory), refusal);
             Runnable logging = () -> leader.errors.guard(edit.answer, () -> log(edit, draft, losses, matches));
             RenameNotice notice = RenameNotice.newBuilder()

@@ -21,8 +21,8 @@ final class TokenChanges {
     private TokenChanges() {}
 
     /** Sessions that have expired go with this change, and so does a person's oldest if there are too many. */
-    static Directory with(Directory directory, StoredToken wanted, long wallUs) {
-        StoredToken token = People.loggable(directory, wanted);
+    static Directory with(Directory directory, StoredToken token, long wallUs) {
+
         if (!NAME.matcher(token.getName()).matches()) {
             throw new Objection(
                     Names.quoted(token.getName())
@@ -32,9 +32,7 @@ final class TokenChanges {
         if (flaw != null) {
             throw new Objection("the name " + Names.quoted(token.getName()) + " " + flaw);
         }
-        if (Tokens.isLimited(token) && ClusterVersions.of(directory) < Tokens.LIMITS_VERSION) {
-            throw new Objection(Tokens.UPGRADE_FIRST);
-        }
+
         List<StoredToken> tokens = new ArrayList<>(directory.getTokensList());
         tokens.removeIf(other -> other.getPerson() && other.getExpiresMs() * 1000 <= wallUs);
         List<StoredToken> sessions = new ArrayList<>();

@@ -11,11 +11,6 @@ import org.rouse.messages.proto.Warrant;
 
 /** How tokens are stored, and named to those who act on requests. */
 public final class Tokens {
-    /** The cluster version from which a token may have a scope or an expiry. */
-    public static final int LIMITS_VERSION = 4;
-
-    public static final String UPGRADE_FIRST =
-            "not every coordinator knows scopes, expiry and sign-in yet; finish the upgrade first";
 
     private static final String LIMITED = "LIMITED";
     private static final int HEX_DIGITS = 16;

@@ -2,7 +2,6 @@ package org.rouse.coordinator.peers;
 
 import java.util.Set;
 import java.util.TreeSet;
-import org.rouse.coordinator.catalog.ClusterVersions;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.catalog.Places;
 import org.rouse.coordinator.proto.Directory;
@@ -13,14 +12,12 @@ final class Partners {
     /** So few lose nothing by all being partners, and then need no {@link HeartbeatHub}. */
     private static final int FEW = 9;
 
-    private static final int SINCE_VERSION = 4;
-
     private Partners() {}
 
     /** They include the node itself, if the directory does. */
     static Set<String> of(Directory directory, String node) {
         Set<String> partners = new TreeSet<>();
-        if (directory.getCoordinatorsCount() > FEW && ClusterVersions.of(directory) >= SINCE_VERSION) {
+        if (directory.getCoordinatorsCount() > FEW) {
             String site = Places.of(directory, node).site();
             directory.getCoordinatorsList().stream()
                     .filter(seat -> seat.getNode().equals(node)

@@ -288,16 +288,14 @@ public final class PlanCompiler {
             if (rule.acrossSites()) {
                 plan(home).setHasAcrossSites(true);
             }
-            if (!site.letInputs(rule).isEmpty() && !rule.isLoop() && clusterVersion >= 5) {
+            if (!site.letInputs(rule).isEmpty() && !rule.isLoop()) {
                 plan(home)
                         .addLetInputsBuilder()
                         .setRule(rule.name())
                         .addAllVariables(new TreeSet<>(site.letInputs(rule)));
             }
             AlarmSpecs.addNumbers(site, rule, clusterVersion, plan(home));
-            if (clusterVersion >= 5) {
-                farByHome.computeIfAbsent(home, any -> new LinkedHashSet<>()).addAll(farReadings.of(rule, home));
-            }
+            farByHome.computeIfAbsent(home, any -> new LinkedHashSet<>()).addAll(farReadings.of(rule, home));
             if (!rule.resets().isEmpty()) {
                 plan(home).setHasResets(true);
             }
@@ -311,10 +309,8 @@ public final class PlanCompiler {
                         .toList();
                 byBuilding(rule, bags.stream())
                         .forEach((building, share) -> plan(building).addSafetyRules(share));
-                if (clusterVersion >= 5) {
-                    byBuilding(rule, bags.stream().flatMap(farReadings::sensorsOf))
-                            .forEach((building, share) -> plan(building).addSafetyAggregates(share));
-                }
+                byBuilding(rule, bags.stream().flatMap(farReadings::sensorsOf))
+                        .forEach((building, share) -> plan(building).addSafetyAggregates(share));
             }
             for (Line line : rule.when()) {
                 String bag = line.bag();

@@ -35,8 +35,6 @@ import org.rouse.site.StoreBag;
  * </ul>
  */
 public final class RuleSuccessors {
-    /** The cluster version from which a renamed or moved rule keeps its match. */
-    public static final int VERSION = 5;
 
     private final List<BuildingPlan> plansBefore;
     private final RuleShapes before;

@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.shard.editing.DiscardedData;
-import org.rouse.shard.editing.KeptBags;
 import org.rouse.tuples.Tuple;
 
 /** The tuples that a change of the site would lose, and that its author has not agreed to. */
@@ -19,16 +18,13 @@ public final class TupleLosses {
 
     private final Map<String, DiscardedData> discards = new TreeMap<>();
     private final Map<String, StoredPlan.Droppable.Builder> agreed = new HashMap<>();
-    private final boolean shardsKeep;
 
-    public TupleLosses(List<PlanChange> changes, EditWaivers editWaivers, int clusterVersion) {
-        shardsKeep = clusterVersion >= KeptBags.VERSION;
+    public TupleLosses(List<PlanChange> changes, EditWaivers editWaivers) {
+
         for (PlanChange change : changes) {
             StoredPlan.Droppable.Builder droppable = StoredPlan.Droppable.newBuilder();
             agreed.put(change.after().getBuilding(), droppable);
-            Set<String> renamed = clusterVersion >= RuleSuccessors.VERSION
-                    ? RenamedRooms.in(change).bags().keySet()
-                    : Set.of();
+            Set<String> renamed = RenamedRooms.in(change).bags().keySet();
             for (DiscardedData discard :
                     DiscardedData.allOf(change.before(), change.after(), change.deviceSuccessors(), renamed)) {
                 if (editWaivers.mayDropTuplesOf(discard.bag())) {
@@ -42,11 +38,9 @@ public final class TupleLosses {
 
     /** One of the changed plans, with what its shard may drop. The shard keeps whatever else it finds. */
     public StoredPlan withConsent(StoredPlan plan) {
-        return shardsKeep
-                ? plan.toBuilder()
-                        .setDroppable(Objects.requireNonNull(agreed.get(plan.getBuilding())))
-                        .build()
-                : plan;
+        return plan.toBuilder()
+                .setDroppable(Objects.requireNonNull(agreed.get(plan.getBuilding())))
+                .build();
     }
 
     /** Those that have to be read. */
@@ -66,14 +60,9 @@ public final class TupleLosses {
         List<Tuple> lost = discard.lostOf(tuples);
         long unread = discard.isWhole() ? size - tuples.size() : 0;
         return lost.isEmpty() && unread == 0
-                ? shardsKeep ? List.of() : List.of(unguarded(bag))
+                ? List.of()
                 : List.of(discard.describe("would lose", lost, lost.size() + unread)
                         + "; a rollback would not bring them back. Move or take them first, or give --drop-tuples "
                         + bag);
-    }
-
-    private static String unguarded(String bag) {
-        return bag + " would lose any tuple that is put just before the change, until every coordinator is upgraded;"
-                + " finish the upgrade first, or give --drop-tuples " + bag;
     }
 }

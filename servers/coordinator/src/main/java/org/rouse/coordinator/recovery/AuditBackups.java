@@ -21,7 +21,6 @@ import org.rouse.messages.proto.StorePage;
 /** Carries the audit into a backup and out of it. A restore only adds to the audit. */
 final class AuditBackups {
     private static final String CATALOG = "";
-    private static final int CATALOG_TAKES_RECORDS_VERSION = 5;
 
     private final Coordinator coordinator;
     private final Set<String> incomplete = Collections.synchronizedSet(new TreeSet<>());
@@ -86,7 +85,7 @@ final class AuditBackups {
     private CompletableFuture<Boolean> giveToTheCatalog(Set<AuditRecord> lacking) {
         List<AuditRecord> own =
                 lacking.stream().filter(AuditBackups::isOfTheCatalog).toList();
-        return own.isEmpty() || coordinator.clusterVersion() < CATALOG_TAKES_RECORDS_VERSION
+        return own.isEmpty()
                 ? CompletableFuture.completedFuture(false)
                 : coordinator
                         .restoreAudit(AuditPage.newBuilder().addAllRecords(own).build())

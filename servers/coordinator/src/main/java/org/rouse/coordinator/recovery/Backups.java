@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -26,7 +25,6 @@ import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.SiteRevision;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.coordinator.plans.DepartedUnits;
-import org.rouse.coordinator.volumes.VolumeHost;
 import org.rouse.messages.ActionLog;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Backup;
@@ -69,7 +67,7 @@ public final class Backups {
                 throw new UnavailableException("this node has yet to catch up with the site; ask again");
             }
             Backup.Builder backup = Backup.newBuilder().setTakenWallUs(wallUs).setSiteVersion(version);
-            AtomicInteger chosen = new AtomicInteger();
+
             return coordinator
                     .source(version)
                     .thenCompose(files -> {
@@ -82,9 +80,8 @@ public final class Backups {
                     })
                     .thenCompose(wanted -> new ConsistentCut(new ShardBroadcast(coordinator, coordinator.buildings()))
                             .imagesOf(wanted))
-                    .thenCompose(images -> formatOf(images.values())
-                            .thenAccept(format.andThen(chosen::set)::accept)
-                            .thenApply(told -> images))
+                    .thenCompose(images ->
+                            formatOf(images.values()).thenAccept(format::accept).thenApply(told -> images))
                     .thenCompose(images -> version().thenCompose(after -> {
                         if (!after.equals(version)) {
                             throw new UnavailableException("the site changed during the backup; ask again");
@@ -99,16 +96,12 @@ public final class Backups {
                         List<String> former = coordinator.formerBuildings().stream()
                                 .filter(building -> !images.containsKey(building))
                                 .toList();
-                        return ShardBroadcast.all(
-                                former,
-                                building -> remainsOf(building, chosen.get() >= VolumeHost.FIRST_VERSION, pages));
+                        return ShardBroadcast.all(former, building -> remainsOf(building, pages));
                     })
-                    .thenCompose(former -> chosen.get() < VolumeHost.FIRST_VERSION
-                            ? CompletableFuture.completedFuture(former)
-                            : new AuditBackups(coordinator)
-                                    .save(pages)
-                                    .thenApply(backup::addAllAuditLacking)
-                                    .thenApply(saved -> former))
+                    .thenCompose(former -> new AuditBackups(coordinator)
+                            .save(pages)
+                            .thenApply(backup::addAllAuditLacking)
+                            .thenApply(saved -> former))
                     .thenApply(former -> backup.addAllFormerBuildings(former.values().stream()
                                     .flatMap(Optional::stream)
                                     .toList())
@@ -117,28 +110,18 @@ public final class Backups {
         });
     }
 
-    /** Of a building that has left the site. Empty if it has nothing to keep, or only a part of another backup. Its audit too needs a shard to go back to. */
+    /** Of a building that has left the site. Empty if it has only a part of another backup. Its audit too needs a shard to go back to. */
     private CompletableFuture<Optional<BuildingImage>> remainsOf(
-            String building, boolean hasAudit, Function<StorePage, CompletableFuture<Void>> pages) {
-        CompletableFuture<Optional<BuildingImage>> nothing = CompletableFuture.completedFuture(Optional.empty());
+            String building, Function<StorePage, CompletableFuture<Void>> pages) {
+
         return ShardBroadcast.order(coordinator, building, Mend.newBuilder().setImage(true))
                 .thenApply(Optional::of)
                 .exceptionallyCompose(failure -> failure.getCause() instanceof MistakeException
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(failure))
                 .thenCompose(saved -> saved.isEmpty()
-                        ? nothing
-                        : page(saved.get(), 0)
-                                .thenCompose(first -> !hasAudit
-                                                && first.getAnswersCount() + first.getParcelsCount() == 0
-                                                && !hasRemains(
-                                                        saved.get().getImage().getOversight())
-                                        ? nothing
-                                        : fetch(saved.get(), 0, pages).thenApply(Optional::of)));
-    }
-
-    private static boolean hasRemains(BuildingImage.Oversight oversight) {
-        return oversight.getAlarmsCount() > 0 || oversight.getStandingCount() > 0;
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : fetch(saved.get(), 0, pages).thenApply(Optional::of));
     }
 
     /** The cluster's version, of which a shard may have heard before this node. */

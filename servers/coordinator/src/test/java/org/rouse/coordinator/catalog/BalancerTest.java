@@ -67,7 +67,7 @@ class BalancerTest {
             Directory.Builder drawn =
                     Directories.founding(names, random.nextBoolean() ? 3 : 5, StoredToken.getDefaultInstance())
                             .toBuilder()
-                            .setClusterVersion(Places.SINCE_VERSION);
+                            .setClusterVersion(5);
             int rooms = 1 + random.nextInt(5);
             for (int n = 0; n < names.size(); n++) {
                 drawn.getCoordinatorsBuilder(n).setSite(sites.get(n % 3)).setRoom("r" + random.nextInt(rooms));

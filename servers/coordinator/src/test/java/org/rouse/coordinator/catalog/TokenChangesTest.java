@@ -13,7 +13,6 @@ class TokenChangesTest {
     private static final long HOUR_US = 3_600_000_000L;
 
     private Directory directory = Directory.newBuilder()
-            .setClusterVersion(Tokens.LIMITS_VERSION)
             .addTokens(Tokens.stored(TokenGrant.FIRST, TokenGrant.hash("first")))
             .build();
 

@@ -35,8 +35,6 @@ final class CellSession {
     /** After this a roster counts as lost, even if its gateway has not said so. */
     private static final long LONGEST_ROSTER_TRIP_US = 3_000_000;
 
-    private static final int RESTS_SINCE_VERSION = 4;
-
     /** A closed connection hands a cell to its backup at once, and nothing tells of one. */
     private static final long CLOSING_SEEN_WITHIN_US = 100_000;
 
@@ -47,8 +45,6 @@ final class CellSession {
 
     /** A network that is slower for so many batches will not become quicker. */
     private static final int MOST_SLOW_BATCHES = 10;
-    /** A gateway of release 0.3.0 knows no credits. This lets about a third of a busy cell's reports through. */
-    private static final int OLD_GATEWAYS_GAP_MS = 400;
 
     private final LeaderContext context;
     private final Transport transport;
@@ -110,7 +106,7 @@ final class CellSession {
         final long boot;
         final int epoch;
         long rosterSentUs = Long.MAX_VALUE;
-        boolean canRest;
+
         long received;
         long sent;
         long sentUs;
@@ -360,7 +356,7 @@ final class CellSession {
                     context.loop().wallUs());
             ration.chargeRoster(members.size(), nowUs);
             current = new Session(random.nextLong() | 1, gateway, message.getBoot(), epoch);
-            current.canRest = message.getNewestVersion() >= RESTS_SINCE_VERSION;
+
             rest.end();
             open(link, current, members, listener);
         }
@@ -517,8 +513,7 @@ final class CellSession {
 
     private void flush(Link link, Session to) {
         to.sentUs = context.steadyUs();
-        boolean isCalm = to.canRest
-                && to == main.session
+        boolean isCalm = to == main.session
                 && to.received > 0
                 && !intake.isLimited()
                 && !wireIsApart
@@ -531,11 +526,9 @@ final class CellSession {
                 .setStampUs(to.sentUs)
                 .addAllItems(link.outbox);
         if (intake.isLimited()) {
-            batch.setCredits(link.credits)
-                    .setReportGapMs(OLD_GATEWAYS_GAP_MS)
-                    .setTakesSummaries(takesSummaries(context));
+            batch.setCredits(link.credits).setTakesSummaries(takesSummaries(context));
         }
-        if ((intake.isLimited() || monitor.strain() > 0) && to.canRest) {
+        if (intake.isLimited() || monitor.strain() > 0) {
             batch.setBeatMs(rest.slowBeatMs());
         } else {
             rest.usualBeat();

@@ -27,8 +27,6 @@ import org.rouse.tuples.Tuple;
  * plan that finds it empty.
  */
 public final class KeptBags {
-    /** The cluster version from which a shard can keep them. */
-    public static final int VERSION = 4;
 
     private final BuildingPlan next;
     private final List<DiscardedData> discards;

@@ -4,8 +4,6 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.ActionLog;
-import org.rouse.messages.Reasons;
-import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
@@ -239,9 +237,10 @@ public final class LeaderContext {
 
     /** Adds to the audit trail, in the same entry as the facts of this turn. */
     public void recordAction(String by, String why, String verb, String subject, String detail) {
-        Action action =
-                Reasons.given(ActionLog.action(loop.wallUs(), by, verb, subject, detail), why, clusterVersion());
-        log.record(Fact.newBuilder().setActed(ActionLog.ordered(action, orderId, clusterVersion())));
+        log.record(Fact.newBuilder()
+                .setActed(ActionLog.action(loop.wallUs(), by, verb, subject, detail).toBuilder()
+                        .setWhy(why)
+                        .setOrderId(orderId)));
     }
 
     /** Each action that the work records bears the order's id. */

@@ -12,8 +12,6 @@ import org.rouse.shard.proto.StaleVote;
 
 /** Reports the commits whose sensors' votes grew too old, or whose events expired, while they waited in the log. An entry cannot be taken back, so nothing can prevent one. */
 public final class StaleVotes {
-    /** The cluster version from which a commit has the age of its votes. */
-    public static final int VERSION = 4;
 
     /** A wait that no running clock has measured. */
     public static final long UNKNOWN_US = VotingTime.UNKNOWN_AGE_MS * 1000L;

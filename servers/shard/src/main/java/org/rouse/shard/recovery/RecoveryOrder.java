@@ -3,7 +3,6 @@ package org.rouse.shard.recovery;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.ActionLog;
-import org.rouse.messages.Reasons;
 import org.rouse.messages.Units;
 import org.rouse.messages.proto.Action;
 import org.rouse.messages.proto.BuildingImage;
@@ -119,8 +118,10 @@ public record RecoveryOrder(
                     .setSinceWallUs(wallUs);
         }
 
-        Action action = Reasons.given(
-                ActionLog.ordered(action(building, wallUs), orderId, clusterVersion), order.getWhy(), clusterVersion);
+        Action action = action(building, wallUs).toBuilder()
+                .setOrderId(orderId)
+                .setWhy(order.getWhy())
+                .build();
         Mending.Builder mending = Mending.newBuilder()
                 .setLiftsAlarmIds(order.hasLoad()
                         || doubtsTheLog
@@ -130,7 +131,7 @@ public record RecoveryOrder(
         Fact.Builder next = resumesAtOnce
                 ? Fact.newBuilder()
                         .setMending(mending.clone().setOrder(Mend.newBuilder().setResume(true)))
-                : Fact.newBuilder().setActed(Reasons.undoing(action, undoesAfterUs, clusterVersion));
+                : Fact.newBuilder().setActed(action.toBuilder().setUndoesAfterUs(undoesAfterUs));
         return LogEntry.newBuilder()
                 .setFormat(clusterVersion)
                 .setSteadyUs(steadyUs)

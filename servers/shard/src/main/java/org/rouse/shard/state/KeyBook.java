@@ -26,7 +26,6 @@ import org.rouse.shard.proto.Decided;
  */
 public final class KeyBook {
     public static final long KEPT_US = Duration.ofMinutes(11).toNanos() / 1000;
-    public static final int ON_DISK_SINCE_VERSION = 4;
 
     private static final long PAGE_US = 60_000_000;
     private static final long USUAL_ANSWER_BYTES = 256;

@@ -8,11 +8,10 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.asking.WhyOption;
-import org.rouse.cli.site.HarmScreen;
+import org.rouse.cli.site.OutdatedCluster;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Maintenance;
-import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.wire.HardwareId;
 import picocli.CommandLine.Command;
@@ -53,16 +52,8 @@ public final class ReplaceCommand implements Callable<Integer> {
         RouseClient client = why.client(cluster);
         Maintenance maintenance = client.maintenance();
         int unit = given != null ? given : maintenance.unit(device) + 1;
-        HarmScreen.passReplacement(device, unit, disarm, client);
-        try {
-            maintenance.replace(device, unit, disarm);
-        } catch (RejectedException rejected) {
-            // A coordinator of 0.4.0 or earlier knows no such field.
-            if (!String.valueOf(rejected.getMessage()).startsWith("'disarm' means nothing here")) {
-                throw rejected;
-            }
-            maintenance.replace(device, unit);
-        }
+        OutdatedCluster.refuseEdits(client);
+        maintenance.replace(device, unit, disarm);
         String hardwareId = "%016x".formatted(HardwareId.of(device, unit));
         output.result(
                 Map.of("device", device, "unit", unit, "hardware_id", hardwareId),

@@ -4,15 +4,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ForkJoinPool;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.AppliedSite;
-import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.site.SiteFiles;
-import org.rouse.site.SiteLoader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,25 +48,9 @@ public final class ApplyCommand implements Callable<Integer> {
         RouseClient client = cluster.client();
         OneBuildingOption.Edit edit = reach.edit(written, base, client);
         Map<String, String> files = edit.files().files();
-        long judged = HarmScreen.pass(
-                () -> SiteLoader.load(SiteFiles.of(files), ForkJoinPool.commonPool()),
-                edit.base(),
-                harm.waivers(),
-                client);
+        OutdatedCluster.refuseEdits(client);
         output.progress("Sending " + Terminal.count(files.size(), "file") + ", and waiting for every building...");
-        AppliedSite applied;
-        try {
-            applied = client.apply(files, why, judged, harm.waivers());
-        } catch (RejectedException rejected) {
-            // A coordinator of 0.3.0 takes a row for MQTT as a radio device's, and blames its empty cells.
-            int version = rejected.status() == 400 || rejected.status() == 422
-                    ? client.status().clusterVersion()
-                    : UnvotedOutlook.CLUSTER_VERSION;
-            if (version < UnvotedOutlook.CLUSTER_VERSION) {
-                UnvotedOutlook.of(SiteLoader.load(SiteFiles.of(files))).requirePossibleAt(version);
-            }
-            throw rejected;
-        }
+        AppliedSite applied = client.apply(files, why, edit.base(), harm.waivers());
         applied.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(
                 applied,

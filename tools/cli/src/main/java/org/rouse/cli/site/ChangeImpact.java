@@ -119,10 +119,10 @@ record ChangeImpact(
                         .toList(),
                 preview.strandedOrders(disabled(status)),
                 disarmed(new DisarmedRules(preview.changes(), preview.ruleSuccessors(), EditWaivers.NONE), client),
-                lost(new TupleLosses(preview.changes(), EditWaivers.NONE, status.clusterVersion()), client));
+                lost(new TupleLosses(preview.changes(), EditWaivers.NONE), client));
     }
 
-    static List<String> disarmed(DisarmedRules disarming, RouseClient client) {
+    private static List<String> disarmed(DisarmedRules disarming, RouseClient client) {
         List<DeviceRow> devices = disarming.buildings().stream()
                 .flatMap(building -> AllDevices.in(building, client).stream())
                 .map(device -> DeviceRow.newBuilder()
@@ -135,7 +135,7 @@ record ChangeImpact(
                 .toList();
     }
 
-    static List<String> lost(TupleLosses losses, RouseClient client) {
+    private static List<String> lost(TupleLosses losses, RouseClient client) {
         return ParallelRequests.map(List.copyOf(losses.bags()), name -> {
                     Bag bag = client.read(name, null, losses.limit(name));
                     return losses.among(

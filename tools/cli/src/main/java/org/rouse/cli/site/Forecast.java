@@ -25,7 +25,6 @@ import org.rouse.client.Bag;
 import org.rouse.client.Hold;
 import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
-import org.rouse.coordinator.plans.RuleSuccessors;
 import org.rouse.coordinator.plans.SiteChangePreview;
 import org.rouse.rules.ClockFace;
 import org.rouse.rules.Line;
@@ -69,7 +68,7 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
      * @param mismatched the devices whose points would no longer be the site's
      * @param forebears the rules whose matches go to other rules, by the names of those
      * @param bereft the rules that lose their matches even if their texts stay
-     * @param comparesLets whether a rule's match outlasts a reading that leaves its {@code let} unchanged
+     *
      * @param hasYetToFire tells that of a rule in force that matches
      */
     record Before(
@@ -79,33 +78,29 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
             Set<String> mismatched,
             Map<String, Rule> forebears,
             Set<String> bereft,
-            boolean comparesLets,
+
             Predicate<String> hasYetToFire) {
         static final Before NOTHING = new Before(null, Map.of(), Set.of(), Set.of());
 
         Before(@Nullable Site site, Map<String, String> renames, Set<String> disabled, Set<String> mismatched) {
-            this(site, renames, disabled, mismatched, Map.of(), Set.of(), false, rule -> false);
+            this(site, renames, disabled, mismatched, Map.of(), Set.of(), rule -> false);
         }
 
         Before asking(Predicate<String> unfired) {
-            return new Before(site, renames, disabled, mismatched, forebears, bereft, comparesLets, unfired);
+            return new Before(site, renames, disabled, mismatched, forebears, bereft, unfired);
         }
 
         /** {@code orders} has the names that are disabled, by building. */
-        static Before of(Site site, SiteChangePreview preview, Map<String, List<String>> orders, int clusterVersion) {
+        static Before of(Site site, SiteChangePreview preview, Map<String, List<String>> orders) {
             Map<String, Rule> forebears = new LinkedHashMap<>();
             Set<String> bereft = new HashSet<>();
-            boolean carries = clusterVersion >= RuleSuccessors.VERSION;
+
             preview.ruleSuccessors().same().forEach((rule, heir) -> {
-                if (carries) {
-                    forebears.put(heir.name(), rule.parsed());
-                }
-                if (carries || !rule.home().equals(heir.home())) {
-                    bereft.add(rule.name());
-                }
+                forebears.put(heir.name(), rule.parsed());
+                bereft.add(rule.name());
             });
             Map<String, String> renames = new HashMap<>(preview.renames());
-            renames.putAll(carries ? preview.renamedBags() : Map.of());
+            renames.putAll(preview.renamedBags());
             return new Before(
                     site,
                     renames,
@@ -113,7 +108,6 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
                     Set.copyOf(preview.otherPoints()),
                     forebears,
                     bereft,
-                    carries,
                     rule -> false);
         }
     }
@@ -190,8 +184,7 @@ record Forecast(long chargeUc, List<Prospect> rules, List<OutputMove> moves) {
                     && !rule.watchOnly()
                     && !before.disabled.contains(rule.name())
                     && (standing == null
-                            || !givesTheSame(
-                                    rule, before.comparesLets ? site.letInputs(rule) : Set.of(), standing, match)
+                            || !givesTheSame(rule, site.letInputs(rule), standing, match)
                             || (freed.mayInclude(rule)
                                     && FreedRules.canCommit(rule, contents)
                                     && freed.waits(inForce, before.hasYetToFire)));

@@ -88,7 +88,7 @@ public final class PlanCommand implements Callable<Integer> {
         ChangeImpact changeImpact = preview == null ? ChangeImpact.NONE : ChangeImpact.of(preview, status, client);
         Forecast.Before before = inForce == null || preview == null
                 ? Forecast.Before.NOTHING
-                : Forecast.Before.of(inForce, preview, ChangeImpact.disabled(status), status.clusterVersion())
+                : Forecast.Before.of(inForce, preview, ChangeImpact.disabled(status))
                         .asking(rule -> FreedRules.hasYetToFire(client, rule));
         Map<String, List<Hold>> held = new ConcurrentHashMap<>();
         Plan plan = new Plan(

@@ -14,8 +14,6 @@ import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.AppliedSite;
 import org.rouse.client.RouseClient;
 import org.rouse.client.SiteVersion;
-import org.rouse.site.SiteFiles;
-import org.rouse.site.SiteLoader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -71,11 +69,8 @@ public final class RollbackCommand implements Callable<Integer> {
         }
         long wanted =
                 version != null ? version : versions.get(versions.size() - 2).version();
-        long base = HarmScreen.pass(
-                () -> SiteLoader.loadStored(SiteFiles.of(client.source(wanted))),
-                versions.get(versions.size() - 1).version(),
-                harm.waivers(),
-                client);
+        OutdatedCluster.refuseEdits(client);
+        long base = versions.get(versions.size() - 1).version();
         AppliedSite applied = client.rollBack(wanted, (BACK_TO + wanted + " " + why).strip(), base, harm.waivers());
         if (version == null && !applied.changed()) {
             throw Exit.badInput(

@@ -23,19 +23,9 @@ class ForecastTest {
     private static final Site BEFORE = labs("h/a", "h/b");
 
     @Test
-    void beforeClusterVersion5ARenamedLabKeepsItsReadingsSoItsRuleFires() {
-        assertThat(firing(labs("h/c", "h/b"), List.of())).containsExactly("purge:h/c");
-    }
-
-    @Test
-    void beforeClusterVersion5AnUnchangedRuleFiresIfItsNamePassesToADeviceThatMatches() {
-        assertThat(firing(labs("h/b", "h/a"), List.of())).containsExactly("purge:h/b");
-    }
-
-    @Test
     void aRuleWhoseMatchFollowsItsLabDoesNotFire() {
-        assertThat(firing(labs("h/c", "h/b"), List.of(), 5)).isEmpty();
-        assertThat(firing(labs("h/b", "h/a"), List.of(), 5)).isEmpty();
+        assertThat(firing(labs("h/c", "h/b"), List.of())).isEmpty();
+        assertThat(firing(labs("h/b", "h/a"), List.of())).isEmpty();
     }
 
     @Test
@@ -192,7 +182,7 @@ class ForecastTest {
         return Forecast.of(
                         after,
                         SiteDifference.of(before, after, List.of()),
-                        Forecast.Before.of(before, new SiteChangePreview(before, after, List.of()), Map.of(), 5),
+                        Forecast.Before.of(before, new SiteChangePreview(before, after, List.of()), Map.of()),
                         Instant.EPOCH,
                         Map.of(),
                         bag -> bags.getOrDefault(bag, List.of()))
@@ -218,7 +208,7 @@ class ForecastTest {
         return Forecast.of(
                         after,
                         SiteDifference.of(before, after, List.of()),
-                        Forecast.Before.of(before, new SiteChangePreview(before, after, List.of()), Map.of(), 5)
+                        Forecast.Before.of(before, new SiteChangePreview(before, after, List.of()), Map.of())
                                 .asking(rule -> hasYetToFire),
                         Instant.EPOCH,
                         Map.of(),
@@ -289,12 +279,8 @@ class ForecastTest {
     }
 
     private static List<String> firing(Site after, List<String> disabled) {
-        return firing(after, disabled, 4);
-    }
-
-    private static List<String> firing(Site after, List<String> disabled, int clusterVersion) {
         SiteChangePreview preview = new SiteChangePreview(BEFORE, after, List.of());
-        Forecast.Before before = Forecast.Before.of(BEFORE, preview, Map.of("h", disabled), clusterVersion);
+        Forecast.Before before = Forecast.Before.of(BEFORE, preview, Map.of("h", disabled));
         Map<String, List<Tuple>> bags = Map.of(
                 "h/a/co2", List.of(Tuple.point("ppm", Value.of(1500))),
                 "h/b/co2", List.of(Tuple.point("ppm", Value.of(500))));

@@ -10,7 +10,6 @@ import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.plans.CompiledSite;
 import org.rouse.coordinator.plans.DisarmedRules;
 import org.rouse.coordinator.plans.PlanCompiler;
-import org.rouse.coordinator.plans.RuleSuccessors;
 import org.rouse.coordinator.plans.RunningSite;
 import org.rouse.coordinator.plans.SiteChangePreview;
 import org.rouse.coordinator.proto.SiteChange;
@@ -44,7 +43,7 @@ class UpgradedPlanTest {
         Forecast forecast = Forecast.of(
                 read,
                 difference,
-                Forecast.Before.of(running, preview, Map.of(), RuleSuccessors.VERSION),
+                Forecast.Before.of(running, preview, Map.of()),
                 Instant.EPOCH,
                 Map.of(),
                 bag -> bag.equals("a/mode") ? List.of(Tuple.of(Value.of(1))) : List.of());
