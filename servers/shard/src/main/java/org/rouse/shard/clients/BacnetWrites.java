@@ -8,7 +8,6 @@ import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.shard.leading.LeaderContext;
-import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.tuples.Value;
 
 /** Checks the one line of a BACnet write at its commit, since its server admitted it by a site and holds that may have changed since. */
@@ -31,8 +30,7 @@ final class BacnetWrites {
                 && !plan.getOpenToBacnet().getPointsList().contains(hold.bag() + " " + point.text())) {
             return "its point is not open to BACnet";
         }
-        boolean beatsAHigherSlot = context.state().device(hold.bag()).holds().stream()
-                .filter(other -> ActuatorHolds.point(other).equals(point.text()))
+        boolean beatsAHigherSlot = context.state().device(hold.bag()).output(point.text()).holds().stream()
                 .anyMatch(other -> {
                     Priority priority =
                             Priority.valueOf(other.getOp().getPriority().name());

@@ -3,6 +3,7 @@ package org.rouse.shard.firing;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Op;
@@ -10,11 +11,9 @@ import org.rouse.rules.Line;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.leading.LeaderContext;
-import org.rouse.shard.proto.Holding;
+import org.rouse.shard.outputs.Output;
 import org.rouse.shard.state.ActuatorHolds;
-import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.PriorityLayers;
-import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Value;
@@ -83,37 +82,22 @@ public final class HeldOutputs implements Bags {
         Op hold = line instanceof Line.Seek seek ? obstacle(seek, keepers(seek)) : null;
         return hold == null
                 ? ""
-                : ", since the " + Protos.word(hold.getPriority()) + " hold"
-                        + (hold.getOwner().isEmpty() ? "" : " of " + hold.getOwner()) + " keeps it at "
-                        + PriorityLayers.value(hold);
+                : ", since " + ActuatorHolds.named(hold) + " keeps it at " + PriorityLayers.value(hold);
     }
 
-    /** The holds on the line's output that may still be in force. */
-    static List<Holding> holdsOn(LeaderContext context, Line.Seek line) {
-        if (line.underHolds()
-                || line.fields().size() != 2
-                || !context.plan().devices().containsKey(line.bag())) {
-            return List.of();
-        }
-        DeviceState device = context.state().device(line.bag());
-        if (device.holds().isEmpty()) {
-            return List.of();
-        }
-        Condition point = line.fields().get(0).condition();
-        return device.holds().stream()
-                .filter(hold -> point.accepts(Value.of(ActuatorHolds.point(hold))))
-                .filter(hold -> device.mayBeInForce(hold, context.steadyUs()))
-                .toList();
+    /** The output that the line reads, unless no hold can bear on the line. */
+    static Optional<Output> heldOutput(LeaderContext context, Line.Seek line) {
+        return !line.underHolds()
+                        && line.fields().size() == 2
+                        && context.plan().devices().containsKey(line.bag())
+                        && !context.state().device(line.bag()).hasPlainOutputs()
+                        && line.fields().get(0).condition().only() instanceof Value.Text point
+                ? Optional.of(context.outputs().get(line.bag(), point.text()))
+                : Optional.empty();
     }
 
     private List<Op> keepers(Line.Seek line) {
-        List<Holding> holds = holdsOn(context, line);
-        if (holds.isEmpty()) {
-            return List.of();
-        }
-        PriorityLayers layers = new PriorityLayers();
-        holds.forEach(hold -> layers.play(hold.getOp()));
-        return layers.reachable();
+        return heldOutput(context, line).map(Output::keepers).orElse(List.of());
     }
 
     private static @Nullable Op obstacle(Line.Seek line, List<Op> keepers) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Line;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.outputs.Output;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.state.ActuatorHolds;
 
@@ -32,8 +33,9 @@ public final class HoldLapses {
         long soonestUs = Long.MAX_VALUE;
         String device = "";
         for (Line line : when) {
-            for (Holding hold :
-                    line instanceof Line.Seek seek ? HeldOutputs.holdsOn(context, seek) : List.<Holding>of()) {
+            for (Holding hold : line instanceof Line.Seek seek
+                    ? HeldOutputs.heldOutput(context, seek).map(Output::holds).orElse(List.of())
+                    : List.<Holding>of()) {
                 long inUs = ActuatorHolds.isBrief(hold) ? leftUs(hold) : Long.MAX_VALUE;
                 if (inUs < soonestUs) {
                     soonestUs = inUs;

@@ -102,15 +102,10 @@ public final class RewriteOrder {
     }
 
     private boolean isExempt(String device, LostCommand command, Interlock interlock) {
-        return context.state().device(device).safetyCommands(Protos.data(Value.of(command.getPoint()))).stream()
-                .anyMatch(given -> interlock.exempts(given.getRule())
-                        && given.getTuple().getFields(1).equals(command.getValue())
-                        && (!given.getIsHold()
-                                || context.state().device(device).holds().stream()
-                                        .anyMatch(hold -> hold.getOp()
-                                                .getEntry()
-                                                .getTuple()
-                                                .equals(given.getTuple()))));
+        return context.outputs()
+                .get(device, command.getPoint())
+                .givenBy(command.getValue())
+                .anyMatch(interlock::exempts);
     }
 
     private boolean isLost(PlayedOutput output) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.WiredSpecs;
@@ -17,6 +18,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.SafetyCommand;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.messages.proto.ValueData;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.matching.Effect;
@@ -28,6 +30,8 @@ import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Latches;
+import org.rouse.shard.state.Lists;
+import org.rouse.shard.state.LoggedOutput;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.PriorityLayers;
@@ -51,6 +55,7 @@ public final class Output {
 
     private final BuildingOutputs outputs;
     private final DeviceState device;
+    private final LoggedOutput logged;
     private final String name;
     private final String point;
 
@@ -63,6 +68,7 @@ public final class Output {
     Output(BuildingOutputs outputs, String name, String point) {
         this.outputs = outputs;
         this.device = outputs.state().device(name);
+        logged = device.output(point);
         this.name = name;
         this.point = point;
     }
@@ -79,7 +85,7 @@ public final class Output {
 
     /** The holds of the log that may be in force, oldest first. */
     public List<Holding> holds() {
-        List<Holding> holds = logged();
+        List<Holding> holds = logged.holds();
         return holds.isEmpty()
                 ? holds
                 : holds.stream()
@@ -96,15 +102,27 @@ public final class Output {
 
     /** The {@code safety} puts that latch it, oldest first. */
     public List<SafetyCommand> latches() {
-        return Latches.on(outputs.state(), name).stream()
-                .filter(latch -> latch.getTuple().getFields(0).getText().equals(point))
-                .toList();
+        return Latches.on(outputs.state(), name, point);
+    }
+
+    /** The {@code safety} rules whose put or hold gives it this value. */
+    public Stream<String> givenBy(ValueData value) {
+        return logged.safety().stream()
+                .filter(given -> given.getTuple().getFields(1).equals(value)
+                        && (!given.getIsHold()
+                                || Lists.any(logged.holds(), hold -> hold.getOp()
+                                        .getEntry()
+                                        .getTuple()
+                                        .equals(given.getTuple()))))
+                .map(SafetyCommand::getRule);
     }
 
     /** The latches that owed puts are going to make. */
     public List<SafetyCommand> owedLatches() {
         return owed().stream()
-                .filter(owed -> owed.part.getUrgency() == Urgency.SAFETY && owed.op.getVerb() == Verb.PUT && lasts())
+                .filter(owed -> owed.part.getUrgency() == Urgency.SAFETY
+                        && owed.op.getVerb() == Verb.PUT
+                        && outputs.state().plan().lasts(name, Value.of(point)))
                 .map(owed -> Latches.command(owed.op, owed.part.getStage().getTxn(), owed.part.getSafetyRule()))
                 .toList();
     }
@@ -133,11 +151,6 @@ public final class Output {
         return claimed;
     }
 
-    /** Whether a put stays until the next one. A pulse leaves nothing to undo. */
-    public boolean lasts() {
-        return rating().getRole() == PointSpec.Role.ACTUATOR && !rating().getMomentary();
-    }
-
     /** Where it may stand by the log alone, with nothing owed or claimed. */
     OutputOutlook outlook() {
         return outlook(outputs.claims().answeredUs(name) - ANSWER_AGE_US);
@@ -157,11 +170,11 @@ public final class Output {
         UnaryOperator<Value> written = command -> WrittenValues.of(spec, rating, command);
         Map<Value, Doubt> lingering = new LinkedHashMap<>(0);
         List<Holding> kept = new ArrayList<>(0);
-        for (Holding hold : logged()) {
+        for (Holding hold : logged.holds()) {
             if (!ActuatorHolds.isBrief(hold) || device.keeps(hold, nowUs)) {
                 kept.add(hold);
             } else if (ActuatorHolds.endsUs(hold, nowUs) + ActuatorHolds.BRIEF_MAY_LAG_US > aliveUs
-                    && PriorityLayers.of(base(), logged()).reachable().contains(hold.getOp())) {
+                    && PriorityLayers.of(base(), logged.holds()).reachable().contains(hold.getOp())) {
                 lingering.put(written.apply(PriorityLayers.value(hold.getOp())), Doubt.HOLD_UNCONFIRMED);
             }
         }
@@ -202,12 +215,6 @@ public final class Output {
             }
         }
         return null;
-    }
-
-    private List<Holding> logged() {
-        return device.holds().stream()
-                .filter(hold -> ActuatorHolds.point(hold).equals(point))
-                .toList();
     }
 
     private PointSpec rating() {

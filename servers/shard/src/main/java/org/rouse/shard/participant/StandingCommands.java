@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
-import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Fitness;
@@ -46,11 +45,7 @@ public final class StandingCommands {
 
     /** Whether the put is a command that stays until the next one. */
     public static boolean lasts(Plan plan, Effect.Put put) {
-        DeviceSpec device = plan.devices().get(put.bag());
-        Tuple command = put.entry().tuple();
-        return device != null
-                && plan.role(put.bag(), command) == PointSpec.Role.ACTUATOR
-                && !device.getPoints(Plan.pointIndex(device, command.get(0))).getMomentary();
+        return plan.lasts(put.bag(), put.entry().tuple().get(0));
     }
 
     /** Whether the put is a lasting command that its output has in these bags. */

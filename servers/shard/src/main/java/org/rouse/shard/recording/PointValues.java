@@ -80,8 +80,7 @@ public final class PointValues {
     static List<Stand> inForce(ShardState state, String device, String point, long steadyUs) {
         List<Stand> stands = new ArrayList<>();
         long fromUs = steadyUs;
-        for (Holding hold : state.device(device).holds().stream()
-                .filter(hold -> ActuatorHolds.point(hold).equals(point))
+        for (Holding hold : state.device(device).output(point).holds().stream()
                 .sorted(HoldRows.MOST_URGENT_FIRST)
                 .toList()) {
             long endsUs =

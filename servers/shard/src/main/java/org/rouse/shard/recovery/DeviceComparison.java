@@ -203,9 +203,8 @@ final class DeviceComparison {
     }
 
     private LongStream longHolds(DeviceSpec device, PointSpec point) {
-        return context.state().device(device.getName()).holds().stream()
-                .filter(hold -> ActuatorHolds.point(hold).equals(point.getName())
-                        && ActuatorHolds.outlastsAJoin(hold, context.steadyUs()))
+        return context.state().device(device.getName()).output(point.getName()).holds().stream()
+                .filter(hold -> ActuatorHolds.outlastsAJoin(hold, context.steadyUs()))
                 .mapToLong(ActuatorHolds::id);
     }
 

@@ -3,7 +3,6 @@ package org.rouse.shard.state;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.DeviceSpec;
-import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Unit;
 import org.rouse.shard.proto.Disabled;
@@ -48,7 +47,8 @@ final class BuildingImages {
             BuildingImage.Oversight.Builder oversight, String name, DeviceState device, long steadyUs) {
         for (Holding hold : device.holds()) {
             if (ActuatorHolds.isTimed(hold) && ActuatorHolds.outlastsAJoin(hold, steadyUs)) {
-                long surplusMs = HoldTerms.leftOfLong(leftMs(hold, steadyUs)) - leftMs(hold, steadyUs);
+                long leftMs = ActuatorHolds.leftMs(hold, steadyUs);
+                long surplusMs = HoldTerms.leftOfLong(leftMs) - leftMs;
                 if (surplusMs > 0) {
                     oversight
                             .addSurplusesBuilder()
@@ -60,10 +60,6 @@ final class BuildingImages {
         }
     }
 
-    private static long leftMs(Holding hold, long steadyUs) {
-        return (ActuatorHolds.endsUs(hold, steadyUs) - steadyUs + 999) / 1000;
-    }
-
     static BuildingImage.Builder of(ShardState state, long steadyUs) {
         BuildingImage.Builder image = BuildingImage.newBuilder()
                 .setBuilding(state.plan.source().getBuilding())
@@ -71,15 +67,6 @@ final class BuildingImages {
         state.plan.devices().values().forEach(device -> image.addDevices(of(state, device, steadyUs)));
         state.rules.all().forEach(rule -> rule.saveMatch(image));
         return image;
-    }
-
-    /** A timed hold goes on from a restore for what is left of it now, since nothing says how long the backup has lain. */
-    private static Op remainder(Holding hold, long steadyUs) {
-        return ActuatorHolds.isTimed(hold)
-                ? hold.getOp().toBuilder()
-                        .setLastsMs(HoldTerms.leftOfLong(leftMs(hold, steadyUs)))
-                        .build()
-                : hold.getOp();
     }
 
     static BuildingImage.Device.Builder of(ShardState state, DeviceSpec spec, long steadyUs) {
@@ -90,12 +77,8 @@ final class BuildingImages {
                         .setReplacements(spec.getReplacements())
                         .setCell(spec.getCell())
                         .setAddress(spec.getAddress()))
-                .setIncarnation(state.device(name).incarnation)
-                .addAllSafetyCommands(SafetyCommands.shifted(state.device(name).safetyCommands, -steadyUs))
-                .addAllHolds(state.device(name).holds().stream()
-                        .filter(hold -> ActuatorHolds.outlastsAJoin(hold, steadyUs))
-                        .map(hold -> remainder(hold, steadyUs))
-                        .toList());
+                .setIncarnation(state.device(name).incarnation);
+        state.device(name).outputs.forEach(output -> output.saveTo(device, steadyUs));
         if (state.device(name).fitting.hasNameplate()) {
             device.setNameplate(state.device(name).fitting.getNameplate());
         }

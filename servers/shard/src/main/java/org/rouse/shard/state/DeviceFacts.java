@@ -108,8 +108,7 @@ final class DeviceFacts {
             if (point.getMomentary()) {
                 Tuple rest = Tuple.point(point.getName(), Protos.value(point.getInitial()));
                 DeviceState device = state.device(name);
-                device.holds =
-                        device.holds.without(hold -> ActuatorHolds.point(hold).equals(point.getName()));
+                device.change(point.getName(), LoggedOutput::withoutHolds);
                 if (state.shardBags.entries(name).stream()
                         .noneMatch(entry -> entry.tuple().equals(rest))) {
                     state.shardBags.replace(name, new Entry(DeviceTupleIds.put(device.nextNumber++, 0), rest));
@@ -206,7 +205,7 @@ final class DeviceFacts {
                         .toList();
             }
         } else if (point.getRole() == PointSpec.Role.ACTUATOR && state.factVersion >= 3) {
-            device.holds = device.holds.reported(entry.tuple().get(1), device.sampledUs);
+            device.changeOutputs(output -> output.reported(entry.tuple().get(1), device.sampledUs));
             state.shardBags.touch(name);
         } else if (point.getRole() == PointSpec.Role.EVENT
                 && requireNonNull(state.shardBags.bag(name)).size() >= MOST_TUPLES) {
@@ -227,8 +226,9 @@ final class DeviceFacts {
 
     private static void interruptHolds(ShardState state, String name, boolean briefOnesGoOn) {
         DeviceState device = state.device(name);
-        if (!device.holds.all().isEmpty()) {
-            device.holds = device.holds.interrupted(number -> briefOnesGoOn || device.pending.containsKey(number));
+        if (!device.holds().isEmpty()) {
+            device.changeOutputs(
+                    output -> output.interrupted(number -> briefOnesGoOn || device.pending.containsKey(number)));
             state.shardBags.touch(name);
         }
     }
@@ -239,7 +239,7 @@ final class DeviceFacts {
         HealthFacts.forget(state, name);
         DeviceState device = state.device(name);
         device.expiries.clear();
-        device.holds = ActuatorHolds.NONE;
+        device.changeOutputs(LoggedOutput::withoutHolds);
         device.fitting = Fitting.getDefaultInstance();
     }
 
@@ -269,25 +269,27 @@ final class DeviceFacts {
                                 point.getRole() == PointSpec.Role.SENSOR || point.getRole() == PointSpec.Role.EVENT);
     }
 
-    static void claim(ShardState state, Op op, long steadyUs) {
+    /** Takes in a hold or a release, and forgets the device's brief holds that are surely over. */
+    static void hold(ShardState state, Op op, long steadyUs) {
         if (state.plan.role(op.getBag(), Protos.tuple(op.getEntry().getTuple())) == PointSpec.Role.ACTUATOR) {
             DeviceState device = state.device(op.getBag());
-            device.holds = device.holds.after(
-                    op,
-                    steadyUs,
-                    state.factVersion >= 4 ? ActuatorHolds.BRIEF_MAY_LAG_US : 0,
-                    WiredSpecs.isWired(requireNonNull(state.plan.devices().get(op.getBag()))),
-                    number -> state.factVersion >= 3 && device.pending.containsKey(number));
+            long overUs = steadyUs - (state.factVersion >= 4 ? ActuatorHolds.BRIEF_MAY_LAG_US : 0);
+            device.changeOutputs(output -> output.without(hold -> ActuatorHolds.isBrief(hold)
+                    && ActuatorHolds.endsUs(hold, steadyUs) <= overUs
+                    && !(state.factVersion >= 3
+                            && device.pending.containsKey(hold.getOp().getNumber()))));
+            boolean wired =
+                    WiredSpecs.isWired(requireNonNull(state.plan.devices().get(op.getBag())));
+            device.change(Ops.point(op), output -> output.afterHold(op, steadyUs, wired));
             if (state.factVersion < 3) {
-                device.holds = device.holds.dated(op.getEntry().getId(), steadyUs);
+                device.changeOutputs(output -> output.dated(op.getEntry().getId(), steadyUs));
             }
             state.shardBags.touch(op.getBag());
         }
     }
 
     static void dateHold(ShardState state, HoldDated dated) {
-        DeviceState device = state.device(dated.getDevice());
-        device.holds = device.holds.dated(dated.getId(), dated.getSteadyUs());
+        state.device(dated.getDevice()).changeOutputs(output -> output.dated(dated.getId(), dated.getSteadyUs()));
         state.shardBags.touch(dated.getDevice());
     }
 
@@ -349,7 +351,11 @@ final class DeviceFacts {
         } else if (byUs > 0 || tookOver.getAfterOutage()) {
             for (DeviceState device : state.devices.values()) {
                 device.outageUs += Math.max(1, state.factVersion >= 5 ? tookOver.getOutageByDateUs() : byUs);
-                device.holds = state.factVersion < 3 ? device.holds.olderBy(byUs) : device.holds;
+                if (state.factVersion < 3) {
+                    device.changeOutputs(output -> output.mapHolds(hold -> hold.toBuilder()
+                            .setSinceSteadyUs(hold.getSinceSteadyUs() - byUs)
+                            .build()));
+                }
             }
         }
     }

@@ -38,7 +38,7 @@ final class DeviceInstallation {
         if (!spec.equals(before)) {
             new DeviceInstallation(state, before, spec).install();
             if (before != null && state.factVersion >= 6) {
-                state.device(spec.getName()).holds = OrphanHolds.after(state, old, before, spec);
+                OrphanHolds.follow(state, old, before, spec);
             }
         }
     }
@@ -73,7 +73,7 @@ final class DeviceInstallation {
         if (before == null || !before.getPointsList().equals(spec.getPointsList())) {
             device.nextNumber = Math.max(device.nextNumber, state.epoch.leastPartNumber());
             state.shardBags.bags.putIfAbsent(name, new IndexedBag());
-            device.holds = device.holds.without(hold -> !stays(Value.of(ActuatorHolds.point(hold))));
+            device.changeOutputs(output -> stays(Value.of(output.point())) ? output : output.withoutHolds());
             for (Entry entry : state.shardBags.entries(name)) {
                 if (!stays(entry.tuple().get(0))) {
                     state.take(name, entry.id());

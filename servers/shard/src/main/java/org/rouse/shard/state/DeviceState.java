@@ -1,19 +1,20 @@
 package org.rouse.shard.state;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
-import org.rouse.messages.proto.SafetyCommand;
 import org.rouse.messages.proto.Sample;
-import org.rouse.messages.proto.ValueData;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.proto.Booked;
 import org.rouse.shard.proto.DeviceImage;
@@ -79,7 +80,9 @@ public final class DeviceState {
     /** When each event that can expire does so, by its id. */
     final TreeMap<Long, Long> expiries = new TreeMap<>();
 
-    ActuatorHolds holds = ActuatorHolds.NONE;
+    /** Those that have a hold or a {@code safety} command, in the order of their names. */
+    List<LoggedOutput> outputs = List.of();
+
     Fitting fitting = Fitting.getDefaultInstance();
 
     /** The sensors whose newest sample says that they have no reading. */
@@ -87,8 +90,6 @@ public final class DeviceState {
 
     /** Where its actuators stood when the site dropped them, until it joins with the site's points. */
     List<Tuple> leftStanding = List.of();
-
-    List<SafetyCommand> safetyCommands = List.of();
 
     private DeviceState() {}
 
@@ -128,8 +129,7 @@ public final class DeviceState {
         knowsShown = other.knowsShown;
         pending.putAll(other.pending);
         expiries.putAll(other.expiries);
-        holds = other.holds;
-        safetyCommands = other.safetyCommands;
+        outputs = other.outputs;
         fitting = other.fitting;
         leftStanding = other.leftStanding;
     }
@@ -160,13 +160,12 @@ public final class DeviceState {
         outageUs = image.getOutageUs();
         untimedOutage = image.getUntimedOutage();
         nextNumber = image.getNextNumber();
-        holds = new ActuatorHolds(image.getHoldingsList());
+        outputs = LoggedOutput.restore(image.getHoldingsList(), image.getSafetyCommandsList());
         for (Op hold : image.getHoldsList()) {
-            holds = holds.after(hold, 0, 0, false, number -> false)
-                    .dated(hold.getEntry().getId(), 0);
+            change(Ops.point(hold), output -> output.afterHold(hold, 0, false)
+                    .dated(hold.getEntry().getId(), 0));
         }
         fitting = image.getFitting();
-        safetyCommands = List.copyOf(image.getSafetyCommandsList());
         leftStanding = image.getLeftStandingList().stream().map(Protos::tuple).toList();
         unreadable = List.copyOf(image.getUnreadableList());
         image.getPendingList().forEach(part -> pending.put(part.getNumber(), part));
@@ -194,8 +193,6 @@ public final class DeviceState {
                 .setOutageUs(outageUs)
                 .setUntimedOutage(untimedOutage)
                 .setNextNumber(nextNumber)
-                .addAllHoldings(holds.all())
-                .addAllSafetyCommands(safetyCommands)
                 .setFitting(fitting)
                 .addAllUnreadable(unreadable)
                 .addAllPending(pending.values());
@@ -214,6 +211,7 @@ public final class DeviceState {
         if (beforeResume != null) {
             image.setBeforeResume(beforeResume);
         }
+        outputs.forEach(output -> output.saveTo(image));
         leftStanding.forEach(tuple -> image.addLeftStanding(Protos.data(tuple)));
         expiries.forEach((id, atUs) ->
                 image.addEvents(DeviceImage.Event.newBuilder().setId(id).setExpiresSteadyUs(atUs)));
@@ -415,23 +413,45 @@ public final class DeviceState {
         return Collections.unmodifiableNavigableMap(pending);
     }
 
-    /** Among them are timed ones that have run out. */
+    /** Those of all its outputs, with timed ones that have run out. */
     public List<Holding> holds() {
-        return holds.all();
+        List<Holding> holds = List.of();
+        for (LoggedOutput output : outputs) {
+            holds = Lists.concat(holds, output.holds());
+        }
+        return holds;
+    }
+
+    public LoggedOutput output(String point) {
+        for (LoggedOutput output : outputs) {
+            if (output.point().equals(point)) {
+                return output;
+            }
+        }
+        return LoggedOutput.plain(point);
     }
 
     /** Whether no hold or {@code safety} command bears on any of its outputs. */
     public boolean hasPlainOutputs() {
-        return holds.all().isEmpty() && safetyCommands.isEmpty();
+        return outputs.isEmpty();
     }
 
-    /** The point's last {@code safety} puts and hold, unless a lesser {@code put} has moved the output since. */
-    public List<SafetyCommand> safetyCommands(ValueData point) {
-        return safetyCommands.isEmpty()
-                ? safetyCommands
-                : safetyCommands.stream()
-                        .filter(command -> command.getTuple().getFields(0).equals(point))
-                        .toList();
+    void change(String point, UnaryOperator<LoggedOutput> change) {
+        keep(Stream.concat(
+                outputs.stream().filter(output -> !output.point().equals(point)),
+                Stream.of(change.apply(output(point)))));
+    }
+
+    void changeOutputs(UnaryOperator<LoggedOutput> change) {
+        if (!outputs.isEmpty()) {
+            keep(outputs.stream().map(change));
+        }
+    }
+
+    private void keep(Stream<LoggedOutput> changed) {
+        outputs = changed.filter(output -> !output.isPlain())
+                .sorted(Comparator.comparing(LoggedOutput::point))
+                .toList();
     }
 
     /** Whether the device has the hold at this time, or will have once its part is applied. */

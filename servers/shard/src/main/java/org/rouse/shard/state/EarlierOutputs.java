@@ -25,7 +25,7 @@ final class EarlierOutputs {
         for (Entry entry : state.shardBags.entries(name)) {
             if (entry.tuple().get(0) instanceof Value.Text point
                     && state.plan.interlocks().names(name, point.text())) {
-                PriorityLayers.of(entry.tuple(), device.holds())
+                PriorityLayers.of(entry.tuple(), device.output(point.text()).holds())
                         .reachable()
                         .forEach(layer -> values.add(layer.getEntry().getTuple()));
             }

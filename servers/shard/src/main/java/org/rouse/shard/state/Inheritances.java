@@ -36,13 +36,7 @@ public final class Inheritances {
         inheritance.getSafetyRulesList().forEach(rule -> newNames.put(rule.getFrom(), rule.getTo()));
         UnaryOperator<String> newName = rule -> newNames.getOrDefault(rule, rule);
         state.staged.renameSafetyRules(newName);
-        for (DeviceState device : state.devices.values()) {
-            device.safetyCommands = device.safetyCommands.stream()
-                    .map(latch -> latch.toBuilder()
-                            .setRule(newName.apply(latch.getRule()))
-                            .build())
-                    .toList();
-        }
+        state.devices.values().forEach(device -> device.changeOutputs(output -> output.withRulesRenamed(newName)));
     }
 
     /** The tuples that each heir among the bags is to start with. Call it while the bags are still those of the old plan. */

@@ -2,7 +2,6 @@ package org.rouse.shard.state;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -14,6 +13,7 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.messages.proto.Verb;
+import org.rouse.rules.Resets;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.tuples.DeviceTupleIds;
@@ -89,21 +89,27 @@ public final class JoinSnapshots {
             if (point == null) {
                 state.take(name, entry.id());
             } else if (!withinRange(point, entry.tuple()).equals(entry.tuple())) {
-                Latches.clamped(state, name, entry.tuple(), withinRange(point, entry.tuple()));
+                if (state.factVersion >= Resets.CLUSTER_VERSION) {
+                    device.change(
+                            point.getName(),
+                            output -> output.clamped(entry.tuple(), withinRange(point, entry.tuple())));
+                }
                 state.shardBags.replace(
                         name, new Entry(DeviceTupleIds.put(device.nextNumber++, 0), withinRange(point, entry.tuple())));
             }
         }
-        List<Holding> holds = new ArrayList<>();
-        for (Holding hold : device.holds()) {
-            PointSpec point = pointOf(spec, command(hold));
-            if (point != null) {
-                Holding.Builder kept = hold.toBuilder();
-                kept.getOpBuilder().getEntryBuilder().setTuple(Protos.data(withinRange(point, command(hold))));
-                holds.add(kept.build());
-            }
-        }
-        device.holds = new ActuatorHolds(holds);
+        device.changeOutputs(output -> {
+            int index = Plan.pointIndex(spec, Value.of(output.point()));
+            return index < 0
+                    ? output.withoutHolds()
+                    : output.mapHolds(hold -> {
+                        Holding.Builder kept = hold.toBuilder();
+                        kept.getOpBuilder()
+                                .getEntryBuilder()
+                                .setTuple(Protos.data(withinRange(spec.getPoints(index), command(hold))));
+                        return kept.build();
+                    });
+        });
     }
 
     private static Tuple command(Holding hold) {

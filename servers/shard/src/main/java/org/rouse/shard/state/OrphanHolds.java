@@ -30,17 +30,16 @@ public final class OrphanHolds {
                                 && claim.getPoint().equals(ActuatorHolds.point(hold)));
     }
 
-    /** The device's holds once the plan has gone from {@code old} to this spec. */
-    static ActuatorHolds after(ShardState state, Plan old, DeviceSpec before, DeviceSpec spec) {
-        return new ActuatorHolds(state.device(spec.getName()).holds().stream()
-                .map(hold -> isOrphan(hold, before) && !isOrphan(hold, spec)
+    /** Marks the device's holds as the plan goes from {@code old} to this spec. */
+    static void follow(ShardState state, Plan old, DeviceSpec before, DeviceSpec spec) {
+        state.device(spec.getName())
+                .changeOutputs(output -> output.mapHolds(hold -> isOrphan(hold, before) && !isOrphan(hold, spec)
                         ? hold.toBuilder()
                                 .setOp(hold.getOp().toBuilder()
                                         .setAbandoned(true)
                                         .setToBeReleased(isDone(hold.getOp().getOwner(), state, old, before)))
                                 .build()
-                        : hold)
-                .toList());
+                        : hold));
     }
 
     private static boolean isDone(String owner, ShardState state, Plan old, DeviceSpec before) {

@@ -257,6 +257,16 @@ public final class Plan implements AlarmNumbers.Sources {
         return (owns(bag) ? derivations : farSchedules).get(bag) instanceof WeeklySchedule schedule ? schedule : null;
     }
 
+    /** Whether the point is an actuator's whose command stays until the next one. A pulse leaves nothing to undo. */
+    public boolean lasts(String bag, Value point) {
+        DeviceSpec device = devices().get(bag);
+        int index = device == null ? -1 : pointIndex(device, point);
+        return device != null
+                && index >= 0
+                && device.getPoints(index).getRole() == PointSpec.Role.ACTUATOR
+                && !device.getPoints(index).getMomentary();
+    }
+
     /** The index of the device's point that this first field of a tuple names, or -1. */
     public static int pointIndex(DeviceSpec device, Value name) {
         for (int index = 0; name instanceof Value.Text text && index < device.getPointsCount(); index++) {

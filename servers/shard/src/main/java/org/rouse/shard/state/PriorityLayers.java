@@ -37,7 +37,6 @@ public final class PriorityLayers {
     /** An array with no base value, for those who ask only about holds. */
     public PriorityLayers() {}
 
-    /** The holds may be on any of the device's points. */
     public static PriorityLayers of(Tuple base, List<Holding> holds) {
         PriorityLayers array = new PriorityLayers();
         TupleData tuple = Protos.data(base);
@@ -45,11 +44,7 @@ public final class PriorityLayers {
                 .setVerb(Verb.PUT)
                 .setEntry(EntryData.newBuilder().setTuple(tuple))
                 .build());
-        for (Holding hold : holds) {
-            if (ActuatorHolds.point(hold).equals(tuple.getFields(0).getText())) {
-                array.add(hold.getOp(), true);
-            }
-        }
+        holds.forEach(hold -> array.add(hold.getOp(), true));
         return array;
     }
 

@@ -213,8 +213,8 @@ final class RecoveryFacts {
         image.getOversight().getStandingList().forEach(saved -> DroppedOutputs.restore(state, saved));
         for (BuildingImage.Surplus surplus : image.getOversight().getSurplusesList()) {
             if (state.plan.devices().containsKey(surplus.getDevice())) {
-                DeviceState device = state.device(surplus.getDevice());
-                device.holds = device.holds.shortened(surplus.getId(), surplus.getMs());
+                state.device(surplus.getDevice())
+                        .changeOutputs(output -> output.shortened(surplus.getId(), surplus.getMs()));
             }
         }
         state.devices.values().forEach(device -> device.knowsShown = false);
@@ -239,8 +239,8 @@ final class RecoveryFacts {
         device.expiries.clear();
         device.mayDiffer = state.factVersion >= 4;
         ResumedSensors.restored(state, name);
-        device.holds = ActuatorHolds.NONE;
-        device.safetyCommands = SafetyCommands.shifted(image.getSafetyCommandsList(), steadyUs);
+        device.outputs = LoggedOutput.restore(List.of(), image.getSafetyCommandsList());
+        device.changeOutputs(output -> output.shifted(steadyUs));
         if (state.factVersion >= 3) {
             JoinSnapshots.leaveOutPending(device);
         }
@@ -252,7 +252,7 @@ final class RecoveryFacts {
                             .setNameplate(image.getNameplate())
                             .build());
         }
-        image.getHoldsList().forEach(hold -> DeviceFacts.claim(state, hold, steadyUs));
+        image.getHoldsList().forEach(hold -> DeviceFacts.hold(state, hold, steadyUs));
         state.shardBags.reset(name);
         for (EntryData entry : image.getEntriesList()) {
             PointSpec.Role role = state.plan.role(name, Protos.tuple(entry.getTuple()));

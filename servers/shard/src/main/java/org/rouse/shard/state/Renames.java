@@ -66,9 +66,9 @@ final class Renames {
             bags.put(to, state.shardBags.bags.remove(from));
             left.pending.clear();
             left.expiries.clear();
-            left.holds = ActuatorHolds.NONE;
+            left.changeOutputs(LoggedOutput::withoutHolds);
         });
-        devices.forEach((name, device) -> device.holds = device.holds.on(name));
+        devices.forEach((name, device) -> device.changeOutputs(output -> output.onDevice(name)));
         state.devices.putAll(devices);
         HealthFacts.putAll(state, health, Installation.firstId(plan, 0));
         state.shardBags.bags.putAll(bags);

@@ -27,20 +27,20 @@ final class SafetyCommands {
         for (Op op : ops) {
             boolean counts = op.getVerb() == Verb.PUT || (op.getVerb() == Verb.HOLD && urgency == Urgency.SAFETY);
             DeviceState device = counts && op.getNumber() > 0 ? state.devices.get(op.getBag()) : null;
-            if (device == null || (urgency != Urgency.SAFETY && device.safetyCommands.isEmpty())) {
+            if (device == null || (urgency != Urgency.SAFETY && device.hasPlainOutputs())) {
                 continue;
             }
             TupleData tuple = op.getEntry().getTuple();
-            List<SafetyCommand> earlier = device.safetyCommands(tuple.getFields(0));
-            List<SafetyCommand> kept = new ArrayList<>(device.safetyCommands);
+            LoggedOutput before = device.output(Ops.point(op));
+            List<SafetyCommand> kept = new ArrayList<>(before.safety());
             if (urgency == Urgency.SAFETY
                     && state.plan.role(op.getBag(), Protos.tuple(tuple)) == PointSpec.Role.ACTUATOR) {
                 boolean isHold = op.getVerb() == Verb.HOLD && state.factVersion >= 5;
-                kept.removeIf(last -> earlier.contains(last) && (last.getIsHold() || !isHold));
+                kept.removeIf(last -> last.getIsHold() || !isHold);
                 kept.add(SafetyCommand.newBuilder()
                         .setTuple(tuple)
                         .setTxn(txn)
-                        .setRule(earlier.stream()
+                        .setRule(before.safety().stream()
                                 .filter(last -> last.getTxn().equals(txn))
                                 .map(SafetyCommand::getRule)
                                 .findAny()
@@ -48,26 +48,18 @@ final class SafetyCommands {
                         .setSteadyUs(steadyUs)
                         .setIsHold(isHold)
                         .build());
-            } else if (op.getStage() == 0 && !isHeld(device, tuple) && (state.factVersion < 5 || isLastWord(ops, op))) {
-                kept.removeIf(last -> earlier.contains(last) && !last.getTuple().equals(tuple));
+            } else if (op.getStage() == 0
+                    && before.holds().isEmpty()
+                    && (state.factVersion < 5 || isLastWord(ops, op))) {
+                kept.removeIf(last -> !last.getTuple().equals(tuple));
             }
-            device.safetyCommands = List.copyOf(kept);
+            device.change(before.point(), output -> output.withSafety(kept));
         }
     }
 
     /** A reading is dated back from the present, so one from within an outage would seem older than a command from before it. */
     static void noteOutage(ShardState state, Age missed) {
-        state.devices
-                .values()
-                .forEach(device -> device.safetyCommands = shifted(device.safetyCommands, -missed.leastUs()));
-    }
-
-    static List<SafetyCommand> shifted(List<SafetyCommand> commands, long byUs) {
-        return commands.stream()
-                .map(command -> command.toBuilder()
-                        .setSteadyUs(command.getSteadyUs() + byUs)
-                        .build())
-                .toList();
+        state.devices.values().forEach(device -> device.changeOutputs(output -> output.shifted(-missed.leastUs())));
     }
 
     private static boolean isLastWord(List<Op> ops, Op put) {
@@ -77,10 +69,5 @@ final class SafetyCommands {
                         && later.getStage() == 0
                         && later.getBag().equals(put.getBag())
                         && later.getEntry().getTuple().getFields(0).equals(point));
-    }
-
-    private static boolean isHeld(DeviceState device, TupleData command) {
-        return device.holds().stream().anyMatch(hold -> ActuatorHolds.point(hold)
-                .equals(command.getFields(0).getText()));
     }
 }

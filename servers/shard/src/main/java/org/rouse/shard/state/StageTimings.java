@@ -185,8 +185,10 @@ public final class StageTimings {
         }
         for (Op op : writes) {
             if (isTimed(op) && timed.getTiming().getShared()) {
-                device.holds = device.holds.sharing(
-                        op.getEntry().getId(), timed.getTiming().getStartSteadyUs());
+                device.change(
+                        Ops.point(op),
+                        output -> output.sharing(
+                                op.getEntry().getId(), timed.getTiming().getStartSteadyUs()));
             }
         }
     }

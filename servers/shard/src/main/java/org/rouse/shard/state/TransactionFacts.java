@@ -230,7 +230,7 @@ final class TransactionFacts {
                     state.shardBags.add(put.bag(), put.entry());
                 }
             } else {
-                DeviceFacts.claim(state, op, steadyUs);
+                DeviceFacts.hold(state, op, steadyUs);
             }
             if (op.getNumber() > 0 && state.plan.devices().containsKey(op.getBag())) {
                 DeviceFacts.pend(state, op.getBag(), pending(state, op, txn, urgency, steadyUs, earlier));

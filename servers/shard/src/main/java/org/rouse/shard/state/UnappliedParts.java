@@ -37,7 +37,7 @@ public final class UnappliedParts {
         String name = dropped.getDevice();
         PendingPart part = state.device(name).pending.get(dropped.getNumber());
         if (part != null) {
-            state.device(name).holds = state.device(name).holds.unshared(part.getNumber());
+            state.device(name).changeOutputs(output -> output.unshared(part.getNumber()));
             tell(state, part.getTxn(), part.getCommittedAs().isEmpty() ? name : part.getCommittedAs(), dropped);
             DeviceFacts.settle(state, name, dropped.getNumber());
         }
