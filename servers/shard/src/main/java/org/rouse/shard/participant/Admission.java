@@ -85,16 +85,16 @@ final class Admission {
     }
 
     void admit(Branch branch) {
-        branch.youngerHolders = Integer.MAX_VALUE;
-        branch.admittedUs = context.steadyUs();
+        branch.place.youngerHolders = Integer.MAX_VALUE;
+        branch.place.admittedUs = context.steadyUs();
         attempt(branch);
     }
 
     /** Takes the branch out of every queue. */
     void leave(Branch branch) {
-        if (branch.patience != null) {
-            branch.patience.cancel();
-            branch.patience = null;
+        if (branch.place.patience != null) {
+            branch.place.patience.cancel();
+            branch.place.patience = null;
         }
         for (String bag : queues.isEmpty() ? Set.<String>of() : branch.unboundBags()) {
             dequeue(safetyQueues, bag, branch);
@@ -166,7 +166,7 @@ final class Admission {
             attempt(passer);
         }
         if (queue != null && !queue.isEmpty() && (passer == null || queue.contains(passer))) {
-            if (!atEnd && !queue.first().behindASearch && counterBatches.wouldLead(queue.first())) {
+            if (!atEnd && !queue.first().place.behindASearch && counterBatches.wouldLead(queue.first())) {
                 context.agenda().atEnd(() -> serve(bag, true));
             } else {
                 attempt(queue.first());
@@ -232,7 +232,7 @@ final class Admission {
                 enqueue(safetyQueues, bag, branch);
             }
         }
-        branch.behindASearch = obstacles.stream().anyMatch(other -> other.request.getRound() > FEW_ROUNDS);
+        branch.place.behindASearch = obstacles.stream().anyMatch(other -> other.request.getRound() > FEW_ROUNDS);
         contendedBags.queued(branch, obstacles);
         displaceYounger(branch, obstacles);
     }
@@ -320,7 +320,8 @@ final class Admission {
                 return false;
             }
             Invariants.check(!predecessors.contains(branch), "no branch waits for itself");
-            Invariants.check(branch.end == null || branch.prepared, "a branch that has let go claims nothing more");
+            Invariants.check(
+                    branch.end == null || branch.state.isPrepared(), "a branch that has let go claims nothing more");
             bound.effects().forEach(effect -> claims.add(branch, effect));
             bound.standing().forEach(command -> claims.addStanding(branch, command));
             settings.forEach(bag -> settingReads.holdOrders(branch, bag));
@@ -342,11 +343,11 @@ final class Admission {
     private void displaceYounger(Branch branch, Set<Branch> obstacles) {
         int younger = (int)
                 obstacles.stream().filter(other -> displaces(branch, other)).count();
-        if (younger > 0 && younger < branch.youngerHolders) {
-            branch.youngerHolders = younger;
-            branch.stuckSinceUs = context.steadyUs();
+        if (younger > 0 && younger < branch.place.youngerHolders) {
+            branch.place.youngerHolders = younger;
+            branch.place.stuckSinceUs = context.steadyUs();
         }
-        long waitedUs = context.steadyUs() - branch.stuckSinceUs;
+        long waitedUs = context.steadyUs() - branch.place.stuckSinceUs;
         long againInUs = Long.MAX_VALUE;
         for (Branch other : obstacles) {
             if (displaces(branch, other) && other.end == null) {
@@ -354,18 +355,18 @@ final class Admission {
                 if (leftUs > 0) {
                     againInUs = Math.min(againInUs, leftUs);
                 } else {
-                    branch.hasDisplaced = true;
+                    branch.place.hasDisplaced = true;
                     other.gaveWayIn = other.firstBagAmong(branch.unboundBags());
                     onStopped.accept(
                             other, other.lost(other.working().getBag(), "it gave way to an older transaction"));
                 }
             }
         }
-        if (branch.patience != null) {
-            branch.patience.cancel();
+        if (branch.place.patience != null) {
+            branch.place.patience.cancel();
         }
         boolean stillQueued = !branch.unbound.isEmpty() && againInUs != Long.MAX_VALUE;
-        branch.patience = stillQueued ? context.agenda().after(againInUs, () -> attempt(branch)) : null;
+        branch.place.patience = stillQueued ? context.agenda().after(againInUs, () -> attempt(branch)) : null;
     }
 
     private boolean displaces(Branch branch, Branch other) {

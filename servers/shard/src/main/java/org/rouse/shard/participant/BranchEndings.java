@@ -61,7 +61,7 @@ final class BranchEndings {
     /** The home committed its predecessors first, though the word of that may have been lost. */
     void commit(Branch branch) {
         Invariants.check(
-                branch.prepared
+                branch.state.isPrepared()
                         || branch.claims.isEmpty()
                         || branch.txn.getHome().equals(context.building()),
                 "another shard's branch that holds anything commits only once it is prepared");
@@ -95,7 +95,7 @@ final class BranchEndings {
             for (Branch successor : branch.successors) {
                 successor.predecessors.remove(branch);
                 if (!successor.restsOn.contains(branch)) {
-                    if (successor.prepared) {
+                    if (successor.state.isPrepared()) {
                         // Until the log has this abort, the next leader would take the successor's commit for this
                         // one's too.
                         successor.awaitLog(context.log());
@@ -115,7 +115,7 @@ final class BranchEndings {
         listener.over(branch);
         admission.leave(branch);
         branch.end = branch.end != null ? branch.end : branch.lost("", "it is over");
-        if (branch.prepared) {
+        if (branch.state.isPrepared()) {
             Resolved.Builder resolved = Resolved.newBuilder()
                     .setTxn(branch.txn)
                     .setCommit(commit)
@@ -141,7 +141,7 @@ final class BranchEndings {
             claims.remove(claim);
             searches.resolved(claim, commit);
             admission.freed(claim.bag);
-            if (claim.sealed && (claim.writes || branch.prepared)) {
+            if (claim.sealed && (claim.writes || branch.state.isPrepared())) {
                 context.wakeups().signal(claim.bag);
             }
             parts.end(

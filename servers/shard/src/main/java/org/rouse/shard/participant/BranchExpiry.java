@@ -124,7 +124,7 @@ public final class BranchExpiry {
     }
 
     private boolean isInDoubt(Branch branch, long quietUs) {
-        return branch.prepared && branch.end != null && context.steadyUs() - branch.heardUs >= quietUs;
+        return branch.state.isPrepared() && branch.end != null && context.steadyUs() - branch.heardUs >= quietUs;
     }
 
     /** The transactions that hold any of these bags. */

@@ -63,7 +63,9 @@ final class BranchGuard {
         }
         boolean isExposed = allow.isExposed() && context.clusterVersion() >= 6;
         // The next leader may be the one to hear of the commit, so a promise that lacks any of this is made again.
-        branch.promised &= allow.exemptions().equals(branch.exemptions) && isExposed == branch.exposed;
+        if (!allow.exemptions().equals(branch.exemptions) || isExposed != branch.exposed) {
+            branch.state = branch.state.changed();
+        }
         branch.exemptions = allow.exemptions();
         branch.exposed = isExposed;
         branch.safetyRule = branch.request.getSafetyRule();
@@ -123,8 +125,8 @@ final class BranchGuard {
 
     /** Takes back the word of a branch that only waits for other shards, if an exempt commit has made it unsafe since it was judged. */
     private void recall(Branch branch) {
-        boolean waits =
-                branch.prepared || (branch.reachedGoal && branch.wantsVotes() && !branch.request.getCommandsFollow());
+        boolean waits = branch.state.isPrepared()
+                || (branch.state.isAtGoal() && branch.wantsVotes() && !branch.request.getCommandsFollow());
         Map<String, String> unsafe = waits ? overtaken(branch) : Map.of();
         Prepared promise = context.state().prepared(branch.txn);
         if (!unsafe.isEmpty() && promise != null && promise.getExposed() && !promise.getOvertaken()) {
@@ -171,7 +173,7 @@ final class BranchGuard {
                 .forEach(device ->
                         reach.probe(requireNonNull(context.plan().devices().get(device)), branch.urgency));
         for (Branch other : claimants(interlock.contested().stream())) {
-            if (other.urgency != Urgency.SAFETY && !other.prepared) {
+            if (other.urgency != Urgency.SAFETY && !other.state.isPrepared()) {
                 stopSoon(
                         other,
                         other.stop(
@@ -218,7 +220,7 @@ final class BranchGuard {
                 bound,
                 step,
                 branch.urgency,
-                branch.prepared ? branch.safetyRule : request.getSafetyRule(),
+                branch.state.isPrepared() ? branch.safetyRule : request.getSafetyRule(),
                 branch.follows,
                 request.getResetsList(),
                 request.getTied(),

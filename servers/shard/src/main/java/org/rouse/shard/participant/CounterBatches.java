@@ -43,9 +43,10 @@ final class CounterBatches {
         }
         List<BagClaim> held = claims.on(bag);
         if (isOwn(branch) && !branch.request.getGoesOn()) {
-            return !isOwn(first) && held.stream().allMatch(claim -> isOwn(claim.branch) && claim.branch.boundLate);
+            return !isOwn(first)
+                    && held.stream().allMatch(claim -> isOwn(claim.branch) && claim.branch.place.boundLate);
         }
-        if (isOwn(branch) && first.hasDisplaced) {
+        if (isOwn(branch) && first.place.hasDisplaced) {
             // It would have to give way at once, and comes back with no trip in between, so it would pass again without
             // end.
             return false;
@@ -54,7 +55,7 @@ final class CounterBatches {
         return !held.isEmpty()
                 && !sharesHome(branch, first)
                 && held.stream().allMatch(claim -> isInConvoy(claim) && sharesHome(branch, claim.branch))
-                && branch.admittedUs <= held.get(held.size() - 1).branch.convoySinceUs + openUs;
+                && branch.place.admittedUs <= held.get(held.size() - 1).branch.place.convoySinceUs + openUs;
     }
 
     boolean wouldLead(Branch branch) {
@@ -74,11 +75,11 @@ final class CounterBatches {
 
     /** A convoy's time runs only while it keeps somebody waiting. */
     void bound(Branch branch, boolean passed) {
-        branch.boundLate = branch.wantsVotes() && !branch.onlyRechecks;
-        branch.convoySinceUs = context.steadyUs();
+        branch.place.boundLate = branch.wantsVotes() && !branch.onlyRechecks;
+        branch.place.convoySinceUs = context.steadyUs();
         if (passed) {
-            branch.predecessors.forEach(
-                    earlier -> branch.convoySinceUs = Math.min(branch.convoySinceUs, earlier.convoySinceUs));
+            branch.predecessors.forEach(earlier ->
+                    branch.place.convoySinceUs = Math.min(branch.place.convoySinceUs, earlier.place.convoySinceUs));
         }
     }
 

@@ -49,7 +49,7 @@ final class PartEndings {
         if (commit && claim.writes) {
             Invariants.check(part.served.size() == 1, "a part that writes serves one transaction");
             claims.remove(part);
-            if (claim.branch.prepared && !claim.branch.exposed) {
+            if (claim.branch.state.isPrepared() && !claim.branch.exposed) {
                 orders.commitAsHomeHas(part.device, part.number, DeviceOrders.effort(claim.branch));
             } else {
                 orders.commit(part.device, part.number, DeviceOrders.effort(claim.branch));

@@ -75,7 +75,7 @@ final class SentCommands {
             }
         }
         changes.forEach((claim, changed) -> claim.effects.set(0, changed));
-        branch.promised &= changes.isEmpty();
+        branch.state = changes.isEmpty() ? branch.state : branch.state.changed();
         bindings = newer;
         return null;
     }

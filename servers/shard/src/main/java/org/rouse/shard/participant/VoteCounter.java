@@ -274,7 +274,7 @@ final class VoteCounter {
                     && part != null
                     && part.drifted
                     && branch.end == null
-                    && !branch.reachedGoal
+                    && !branch.state.isAtGoal()
                     && branch.wantsVotes()
                     && part.voteAgeUs(context) > branch.request.getOldestVoteUs()) {
                 if (claim.reader && mayRepin(claim)) {

@@ -126,7 +126,7 @@ final class VoteRequester {
             reader.movedOnANewReading = reader.wasOutrun();
             sharing.leave(reader, false);
         }
-        branch.promised = false;
+        branch.state = branch.state.changed();
         ask(branch, readers, false);
     }
 

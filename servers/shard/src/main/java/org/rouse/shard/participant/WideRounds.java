@@ -88,7 +88,7 @@ public final class WideRounds {
 
     void aborted(Branch branch) {
         long nowUs = context.steadyUs();
-        if (branch.reachedGoal || nowUs < branch.requestedUs + branch.request.getLeftUs() - OUT_OF_TIME_US) {
+        if (branch.state.isAtGoal() || nowUs < branch.requestedUs + branch.request.getLeftUs() - OUT_OF_TIME_US) {
             return;
         }
         Doubt doubt = branch.doubt;

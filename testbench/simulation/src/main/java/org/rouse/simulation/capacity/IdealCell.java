@@ -2,6 +2,9 @@ package org.rouse.simulation.capacity;
 
 import static java.util.Objects.requireNonNull;
 
+import java.math.BigInteger;
+import org.rouse.shard.state.ConfigurationCheck;
+import org.rouse.tuples.Nameplate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -149,7 +152,7 @@ final class IdealCell implements Session.Served, Transport {
         for (ShardItem item : items) {
             Unit unit = requireNonNull(byAddress.get(item.getDevice()));
             if (item.hasWelcome()) {
-                unit.incarnation = item.getWelcome().getIncarnation();
+                welcome(unit, item.getWelcome().getIncarnation());
             } else if (item.hasPrepare() && isNew(unit, item.getPrepare())) {
                 unit.highestNumber =
                         Math.max(unit.highestNumber, item.getPrepare().getNumber());
@@ -164,7 +167,17 @@ final class IdealCell implements Session.Served, Transport {
         }
     }
 
-    private void enrol(Member member) {
+    /** A stage is over only on devices that have been heard since they joined. */
+private void welcome(Unit unit, int incarnation) {
+if (unit.incarnation != incarnation) {
+unit.incarnation = incarnation;
+Nameplate nameplate = new Nameplate(ConfigurationCheck.pointsDigest(unit.spec), unit.spec.getSettings(), BigInteger.ZERO);
+Sample.Builder boot = Sample.newBuilder().setNumber(++unit.samples).setKind(Sample.Kind.BOOT).setValue(Protos.data(nameplate.toValue()));
+answer(() -> say(unit, GatewayItem.newBuilder().setSample(boot)));
+}
+}
+
+private void enrol(Member member) {
         if (!byName.containsKey(member.getSpec().getName())) {
             Unit unit = new Unit(member.getSpec());
             byName.put(unit.spec.getName(), unit);
