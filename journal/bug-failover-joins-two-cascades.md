@@ -15,9 +15,11 @@ to a later stage, or to a rule that follows another building's bag.
 A feed says whether it lists all the changes that firings made, and whether each count is whole. A later stage hands its count on as it got it. A stage that the last leader left makes only the rules that watch its bags guess.
 The count of a far commit is logged with [its date](bug-match-handed-between-buildings-fires-twice.md), so a lost word no longer loses it.
 
-**Where the guess stays.** After a change that came by a repeated feed, by a stage of the last leader's or another building's, or from another site. Nothing then tells a loop from a new cascade, and the throttle ends by itself.
+**Where the guess stayed.** After a change that came by a repeated feed, by a stage of the last leader's or another building's, or from another site. Nothing then tells a loop from a new cascade, and the throttle ends by itself.
 
 **Cost.** Three flags in messages between shards, and the count in the log of a far commit within a cascade. An older leader sets none, so its counts are distrusted as before.
 
 **Tests.** `LoopFailoverTest`: the cases of a cascade that "is not counted with the next" guard the fixes, and `aLoopStaysThrottledThoughItsCountIsLostOnTheWay` the guess.
-Its expected failure has a rule of another building start the second cascade, with no fault but the change of leader.
+One has a rule of another building start the second cascade, with no fault but the change of leader.
+
+**The last fix.** That case failed until [the count was logged at the rule that it has reached](logged-cascades.md). The guess and its three flags are gone.

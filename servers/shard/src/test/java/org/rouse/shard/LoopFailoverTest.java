@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.BuildingPlan;
 
 class LoopFailoverTest {
@@ -89,7 +88,6 @@ class LoopFailoverTest {
     }
 
     @Test
-    @KnownBug(name = "failover-joins-two-cascades", failsWith = "the turns of both")
     void aCascadeThatAnotherBuildingsRuleStartsIsNotCountedWithTheLastLeadersLast() {
         assertThat(turnsOfTwoCascades(false)).isEqualTo(40);
         assertThat(turnsOfTwoCascades(true)).as("the turns of both").isEqualTo(40);

@@ -44,9 +44,14 @@ class RoomTruthTest {
     }
 
     @Test
-    void aBreakThatAJammedDetectorFilledMayBeDoubtedOnlyUntilThatIsHeardAndNoLongerThanAnyOther() {
+    void doubtEndsWhenTheJammedDetectorReports() {
         breakFilledUnheard(61, 30.2).mayRepeat(30.3, ONE, ONE, TWO).isLegal();
         breakFilledUnheard(25, 30.2).mayRepeat(30.3, ONE, ONE, TWO).breaks(HONEST_DOUBT, "names a/one");
+    }
+
+    @Test
+    void doubtHasATimeLimit() {
+        breakFilledUnheard(61, 30.2).mayRepeat(30.3, ONE, ONE, TWO).isLegal();
         breakFilledUnheard(61, 40).mayRepeat(40.1, ONE, ONE, TWO).breaks(HONEST_DOUBT, "names a/one");
     }
 

@@ -89,7 +89,7 @@ public final class Controls {
             } else if (derivation instanceof Setting setting) {
                 keep.accept(
                         List.of(bag, setting, priority),
-                        () -> new SettingBag(context, home, firings, bag, priority, setting));
+                        () -> new SettingBag(context, home, firings.cascades(), bag, priority, setting));
             } else {
                 loopBags.put(((Derivation.LoopState) derivation).rule(), bag);
             }

@@ -11,7 +11,7 @@ import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Setting;
 import org.rouse.rules.WeeklySchedule;
-import org.rouse.shard.firing.Firings;
+import org.rouse.shard.firing.Cascades;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.leading.LeaderContext;
@@ -22,15 +22,15 @@ import org.rouse.tuples.Value;
 /** Keeps the value of a setpoint or schedule in step with its orders and the clock. Its readers wait meanwhile, so it never pauses. */
 final class SettingBag extends DerivedBag {
     private final Setting setting;
-    private final Firings firings;
+    private final Cascades cascades;
 
     /** The cascade of the firing whose order the value has yet to follow. */
     private @Nullable Integer cascade;
 
-    SettingBag(LeaderContext context, Home home, Firings firings, String bag, Priority priority, Setting setting) {
+    SettingBag(LeaderContext context, Home home, Cascades cascades, String bag, Priority priority, Setting setting) {
         super(context, home, bag, priority, 0);
         this.setting = setting;
-        this.firings = firings;
+        this.cascades = cascades;
     }
 
     @Override
@@ -47,7 +47,7 @@ final class SettingBag extends DerivedBag {
 
     @Override
     void review() {
-        Integer ordered = firings.takeCascadeOf(bag);
+        Integer ordered = cascades.takeOf(bag);
         cascade = ordered == null && isBusy() ? cascade : ordered;
         goFirst();
         super.review();
@@ -56,7 +56,7 @@ final class SettingBag extends DerivedBag {
     @Override
     public void ended(HomeTransaction transaction, @Nullable Decision decision) {
         if (cascade != null && decision != null && decision.getOutcome() == Outcome.COMMITTED) {
-            firings.arrived(decision, cascade);
+            cascades.committed(decision, cascade);
         }
         super.ended(transaction, decision);
     }

@@ -225,13 +225,10 @@ public final class BagFeeds {
                 }
             }
             for (Feed.Builder fact : facts.values()) {
-                if (!message.getListsAllSetOff()) {
-                    fact.getChangesList().forEach(change -> firings.fedUncounted(change.getBag()));
-                }
                 for (SetOff setOff : message.getSetOffList()) {
                     fact.getChangesList().stream()
                             .filter(change -> change.getBag().equals(setOff.getBag()))
-                            .forEach(change -> firings.setOffByFeed(change, setOff));
+                            .forEach(change -> firings.cascades.fed(change, setOff));
                 }
                 fact.getChangesList().stream()
                         .filter(change -> change.getGapPoint().equals(ClockFacts.SKIPPED_SPAN))
@@ -271,7 +268,7 @@ public final class BagFeeds {
     }
 
     private void push() {
-        PeerMessage setOffs = firings.takeUntold();
+        PeerMessage setOffs = firings.cascades.takeUntold();
         for (Map.Entry<String, Long> follower : List.copyOf(followers.entrySet())) {
             List<BagChange> changes = context.state().shardBags().feed().after(follower.getValue());
             if (changes != null && !changes.isEmpty()) {

@@ -152,7 +152,7 @@ final class EventOrder {
 
         return (owed == null ? trigger.dwellUs() == 0 : !owed.equals(refused))
                 && !trigger.inputs.lackOne()
-                && context.state().notes().disabled(trigger.rule.name(), context.steadyUs()) == null
+                && trigger.stops.disabled() == null
                 && trigger.logged().restLeftUs(trigger.rule, context.steadyUs()) == 0;
     }
 

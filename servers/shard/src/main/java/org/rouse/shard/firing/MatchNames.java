@@ -311,7 +311,7 @@ final class MatchNames {
                 String words = name.stream().map(Object::toString).collect(Collectors.joining(", "));
                 trigger.firings.failures.cannotAct(
                         rule,
-                        trigger.excuse("its match for " + Names.quoted(AlarmText.readable(words)) + " ended")
+                        trigger.stops.excuse("its match for " + Names.quoted(AlarmText.readable(words)) + " ended")
                                 + " without a commit");
             }
         });

@@ -110,10 +110,7 @@ public final class CommitNotifier {
     }
 
     private CommitOrigin.Builder origin(TxnId txn, TransactionSpec.Owner owner) {
-        CommitOrigin.Builder origin = CommitOrigin.newBuilder()
-                .setTxn(txn)
-                .setDecidedSteadyUs(context.steadyUs())
-                .setCountIsWhole(owner.isCountWhole());
+        CommitOrigin.Builder origin = CommitOrigin.newBuilder().setTxn(txn).setDecidedSteadyUs(context.steadyUs());
         owner.cascade().ifPresent(origin::setCascade);
         return origin;
     }
@@ -198,12 +195,12 @@ public final class CommitNotifier {
             return;
         }
         OptionalInt cascade = owner.cascade();
-        boolean whole = owner.isCountWhole();
+
         long decidedUs = context.steadyUs();
         for (Delivery delivery : of(txn)) {
             tell(delivery, (building, commit) -> {
                 cascade.ifPresent(commit.getConclusionBuilder()::setCascade);
-                commit.getConclusionBuilder().setCountIsWhole(whole).setDecidedSteadyUs(decidedUs);
+                commit.getConclusionBuilder().setDecidedSteadyUs(decidedUs);
                 peers.send(building, commit);
             });
         }

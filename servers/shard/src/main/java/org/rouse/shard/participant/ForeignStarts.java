@@ -86,7 +86,7 @@ public final class ForeignStarts {
             return;
         }
         waiting.remove(txn);
-        Conclusion.Builder own = word.toBuilder().clearTimings().setCountIsWhole(state.first.getCountIsWhole());
+        Conclusion.Builder own = word.toBuilder().clearTimings();
         if (state.first.hasCascade()) {
             own.setCascade(state.first.getCascade());
         }

@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.rules.Priority;
@@ -161,7 +160,6 @@ class HeldBackRulesTest {
     }
 
     @Test
-    @KnownBug(name = "slow-fight-is-never-throttled", failsWith = "the alarms after five minutes")
     void twoRulesThatFightSlowlyAreThrottled(@TempDir Path folder) {
         Stage stage = new Stage(folder)
                 .wireDelayMs(300)

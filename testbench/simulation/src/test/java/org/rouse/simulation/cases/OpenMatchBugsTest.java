@@ -66,14 +66,15 @@ class OpenMatchBugsTest {
     @Test
     void aTimedMatchThatFollowsASensorsPowerCutInAnOutageKeepsItsLengthUnderTheNextLeader() {
         Stage stage = stage("when for 16s; rd a/s-1 (\"v\", > 0)")
+                .sample(2_000, "a/s-1", 1, "")
                 .fault("at: 20s, do: kill, target: coordinators, for: 36s")
-                .sample(24_000, "a/s-1", -1, "")
+                .sample(24_000, "a/s-1", 0, "")
                 .fault("at: 32s, do: kill, target: device a/s-1, for: 6s")
                 .sample(44_000, "a/s-1", 1, "")
-                .fault("at: 66s, do: kill, target: leader a, for: 5s")
-                .sample(71_000, "a/s-1", 0, "");
+                .fault("at: 63s, do: kill, target: leader a, for: 5s")
+                .sample(69_000, "a/s-1", 0, "");
 
-        assertThat(stage.play(200).attempts("purge")).hasSize(1);
+        assertThat(stage.play(200).attempts("purge")).hasSize(2);
     }
 
     @Test

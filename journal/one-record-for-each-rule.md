@@ -1,0 +1,19 @@
+# One record for each rule
+
+**Problem.** What the log knew of a rule lay in six maps and a set. Ten classes each went through some of them, for a snapshot, a backup, a restore, a rename, a removal, a pause, an outage or a turn of the clock.
+A new field had to be taught to each, and a forgotten one showed only as a bug.
+
+**The design.** `RuleState` has the fields, and a method for each of those events beside them. `RuleStates` finds a record by its rule's id, and applies facts. Stored facts and images keep their formats.
+
+| choice | why |
+|---|---|
+| A rule with nothing to remember has no record | A replica from a snapshot must equal one from the log, and a snapshot has only what is known. A record for each rule of the plan would allow references, but facts also name rules that have left. |
+| Snapshots and backups list rules by id | Before, each map had the order of its own history. One map cannot have that, and replicas must agree. |
+| The timeline stays with the leader | It is derived. The record has the logged steps from which the next leader makes it again. |
+
+**Phases.** A stored phase (idle, timing, due, firing, served) was considered for the leader, and left. A late reading can turn any phase into any other, so each review has to work it out anyway.
+That result is now a type, `MatchTrigger.Need`, apart from the acting on it. It did not shorten the class.
+
+**Size.** The records take about 65 lines more than the code that they replace. The gain is one place, and not fewer lines.
+
+**For the speed work.** Every change of a bag reaches a rule through `Trigger.noteChange`, so a test of whether it can change the answer belongs there. `MatchHistory.needsTheLog` alone decides whether a timeline is logged.
