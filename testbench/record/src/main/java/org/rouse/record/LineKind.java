@@ -20,6 +20,7 @@ enum LineKind {
     DISAGREEMENT(RecordLine.Disagreement.class),
     CLOCK(RecordLine.Clock.class),
     STALE_VOTE(RecordLine.StaleVote.class),
+    ADDED_RULES(RecordLine.AddedRules.class),
     WITHHELD(RecordLine.Withheld.class),
     PROPOSED(RecordLine.Proposed.class),
     LAST_HEARD(RecordLine.LastHeard.class),

@@ -58,6 +58,7 @@ final class LineParser {
                         line.path("text").asText(),
                         whole(line, "count"));
             case STALE_VOTE -> new RecordLine.StaleVote(name(line, "txn"), time(line, "age"), time(line, "waited"));
+            case ADDED_RULES -> new RecordLine.AddedRules(name(line, "text"));
             case WITHHELD -> new RecordLine.Withheld(name(line, "txn"), name(line, "device"));
             case PROPOSED -> new RecordLine.Proposed(time(line, "t"), name(line, "txn"));
             case LAST_HEARD -> new RecordLine.LastHeard(time(line, "t"), name(line, "txn"), name(line, "device"));

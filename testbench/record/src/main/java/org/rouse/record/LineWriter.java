@@ -57,6 +57,7 @@ public final class LineWriter implements Closeable {
             case ANSWER -> answer((ClientAnswer) line);
             case BAG -> bag((RecordLine.Bag) line);
             case ACKNOWLEDGED -> acknowledged((RecordLine.Acknowledged) line);
+            case ADDED_RULES -> json.writeStringField("text", ((RecordLine.AddedRules) line).text());
             case WITHHELD -> withheld((RecordLine.Withheld) line);
             case STALE_VOTE -> staleVote((RecordLine.StaleVote) line);
             case PROPOSED -> proposed((RecordLine.Proposed) line);

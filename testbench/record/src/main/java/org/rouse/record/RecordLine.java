@@ -22,6 +22,7 @@ public sealed interface RecordLine
                 RecordLine.Acknowledged,
                 RecordLine.StaleVote,
                 RecordLine.Withheld,
+                RecordLine.AddedRules,
                 RecordLine.Proposed,
                 RecordLine.LastHeard,
                 RecordLine.Silence,
@@ -65,6 +66,9 @@ public sealed interface RecordLine
 
     /** The cluster's report that it did not carry out this commit's part on the device, since an exempt rule had made that unsafe. */
     record Withheld(String txn, String device) implements RecordLine {}
+
+    /** Rules that an edit put beside the scenario's own for a time. */
+    record AddedRules(String text) implements RecordLine {}
 
     /** Only in simulation: when the leader decided on this commit, by the true clock. The log then had yet to commit it. */
     record Proposed(long atUs, String txn) implements RecordLine {}

@@ -117,6 +117,7 @@ public final class RecordMerge {
             acknowledgements.merge(acknowledged.at(0), acknowledged.atUs() + offsetUs, Math::min);
         } else if (line instanceof RecordLine.StaleVote
                 || line instanceof RecordLine.Withheld
+                || line instanceof RecordLine.AddedRules
                 || line instanceof RecordLine.Skipped) {
             timeless.add(line);
         } else if (line instanceof ShownApplied shown) {

@@ -227,6 +227,11 @@ public final class SimulatedCampus implements Cluster {
         recorder.write(new FaultLine(clock.wallUs(), !begins, action, target, name));
     }
 
+    /** Tells the checks of rules that are about to be applied beside the scenario's own. */
+    public void noteAddedRules(String text) {
+        recorder.write(new RecordLine.AddedRules(text));
+    }
+
     /** Begins or ends a fault, and puts it in the record. */
     public void strike(FaultLine.Target target, String name, Fault.Action action, boolean begins) {
         note(target, name, action.toString(), begins);

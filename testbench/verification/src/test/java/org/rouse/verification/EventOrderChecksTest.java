@@ -6,6 +6,7 @@ import static org.rouse.verification.Story.READER;
 import static org.rouse.verification.Story.tuple;
 
 import org.junit.jupiter.api.Test;
+import org.rouse.record.RecordLine;
 import org.rouse.tuples.Entry;
 import org.rouse.verification.checks.Check;
 
@@ -51,6 +52,18 @@ class EventOrderChecksTest {
         fires(3_000, "start", start);
         fires(4_000, "stop", stop);
         story.txn(4_001).rule("start").abort("superseded");
+        story.breaks(Check.ONE_RESULT, "without a reason");
+    }
+
+    @Test
+    void aRuleThatAnEditAddedIsJudgedByItsOwnText() {
+        String added = "rule %s; when; get a/door/reader (\"badge\", 1); do; put %s; end\n";
+        story.line(new RecordLine.AddedRules(added.formatted("too", "a/lab/fan (\"speed\", 2)")
+                + added.formatted("apart", "a/lab/damper (\"position\", 2)")));
+        fires(3_000, "stop", stop);
+        story.txn(3_001).rule("too").abort("superseded");
+        story.passes(Check.ONE_RESULT);
+        story.txn(3_002).rule("apart").abort("superseded");
         story.breaks(Check.ONE_RESULT, "without a reason");
     }
 

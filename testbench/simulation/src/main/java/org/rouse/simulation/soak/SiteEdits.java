@@ -77,6 +77,7 @@ final class SiteEdits {
                     // The battery check knows of the overdraft only from the scenario's own rules.
                     .replace("priority safety", "priority normal");
         } while (!moreRules.isEmpty() && areRefusedTogether());
+        campus.noteAddedRules(moreRules);
         apply(this::next);
     }
 

@@ -33,6 +33,8 @@ public enum Check {
     PENDING_UNTIL_APPLIED(TimeBounds::pendingUntilApplied),
     SHOWN_IN_TIME(ShownInTime::check),
     ENOUGH_COMMITTED(EnoughCommitted::check),
+    NO_RULE_STARVED(StarvedRules::check),
+    WAITS_RETURN(WaitsReturn::check),
     NO_BAG_BLOCKED(BlockedBags::check),
     BATTERY_BOUND(BatteryBound::check),
     THEN_ORDER(ThenOrder::check),

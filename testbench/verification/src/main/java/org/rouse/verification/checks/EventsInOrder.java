@@ -21,17 +21,14 @@ final class EventsInOrder {
     private EventsInOrder() {}
 
     static boolean mayBeSuperseded(History history, Attempt attempt) {
-        Rule rule = history.rule(attempt.rule());
-        return rule != null
-                && history.commits().stream()
-                        .filter(commit -> commit.begunUs() <= attempt.decidedUs() + history.slackUs())
-                        .anyMatch(commit -> overtakes(history, commit, rule));
+        return history.versionsOf(attempt.rule()).stream().anyMatch(rule -> history.commits().stream()
+                .filter(commit -> commit.begunUs() <= attempt.decidedUs() + history.slackUs())
+                .anyMatch(commit -> overtakes(history, commit, rule)));
     }
 
     private static boolean overtakes(History history, Commit commit, Rule rule) {
-        Rule other = history.rule(commit.attempt().rule());
-        return commit.attempt().rule() != null
-                && (other == null || (!other.equals(rule) && other.priority() == rule.priority()))
+        return history.versionsOf(commit.attempt().rule()).stream()
+                        .anyMatch(other -> !other.equals(rule) && other.priority() == rule.priority())
                 && events(history, commit).anyMatch(event -> passesOver(history, event, rule))
                 && commit.attempt().ops().stream()
                         .filter(op ->

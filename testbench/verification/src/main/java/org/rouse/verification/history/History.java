@@ -28,6 +28,8 @@ import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Stimulus;
 import org.rouse.site.Point;
 import org.rouse.site.SiteDevice;
+import org.rouse.site.SiteFiles;
+import org.rouse.site.SiteLoader;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
@@ -61,6 +63,7 @@ public final class History {
     private final Map<String, BagHistory> bags = new LinkedHashMap<>();
     private final Map<Integer, Stimulus> stimuli = new HashMap<>();
     private final Map<Integer, Long> takenUsByRow = new HashMap<>();
+    private final Map<RecordLine.AddedRules, List<Rule>> addedRules = new ConcurrentHashMap<>();
     private final Map<String, Pattern> patterns = new ConcurrentHashMap<>();
 
     /** Throws {@link BadRecordException} if the record is not of this scenario's site. */
@@ -209,6 +212,24 @@ public final class History {
 
     public @Nullable Rule rule(@Nullable String name) {
         return rules.get(name);
+    }
+
+    /** The scenario's rule of this name, or else each that an edit added under it. */
+    public List<Rule> versionsOf(@Nullable String name) {
+        Rule own = rule(name);
+        return own != null
+                ? List.of(own)
+                : record.extras(RecordLine.AddedRules.class).stream()
+                        .flatMap(added -> addedRules.computeIfAbsent(added, this::rulesWith).stream())
+                        .filter(rule -> rule.name().equals(name))
+                        .map(Rule::runnable)
+                        .toList();
+    }
+
+    private List<Rule> rulesWith(RecordLine.AddedRules added) {
+        Map<String, String> files = new HashMap<>(scenario.siteFiles().files());
+        files.put("rules/added-by-an-edit.rules", added.text());
+        return SiteLoader.load(SiteFiles.of(files)).rules();
     }
 
     public Collection<DeviceHistory> devices() {

@@ -1,0 +1,71 @@
+package org.rouse.verification.checks;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.rouse.record.Attempt;
+import org.rouse.rules.Rule;
+import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.History;
+import org.rouse.verification.history.Spans;
+import org.rouse.verification.history.Times;
+import org.rouse.verification.room.Expected;
+
+/**
+ * A rule that the scenario keeps expecting commits at least once a minute, unless an outage is in its way or it is refused as {@code overload}.
+ * One starved rule hardly shows in a whole site's figures. An alarm is no excuse, and neither is a battery.
+ */
+final class StarvedRules {
+    private static final long LONGEST_US = 60 * Times.SECOND_US;
+    private static final int FEWEST_TO_JUDGE = 5;
+
+    private StarvedRules() {}
+
+    static void check(History history, Findings findings) {
+        if (!history.record().run().protocol().equals("textbook")) {
+            Expected.in(history).stream()
+                    .filter(firing -> firing.servedBy() == null)
+                    .collect(groupingBy(firing -> firing.rule().name(), LinkedHashMap::new, toList()))
+                    .values()
+                    .forEach(unserved -> check(history, unserved, findings));
+        }
+    }
+
+    private static void check(History history, List<Expected> unserved, Findings findings) {
+        Rule rule = unserved.get(0).rule();
+        Spans excused = history.outages()
+                .preventing(history.devicesOf(rule.lines()))
+                .union(history.outages().on(rule, "disable"))
+                .lengthened(TimeBounds.LOCK_US);
+        List<Expected> streak = new ArrayList<>();
+        for (Expected firing : unserved) {
+            long lastUs = atUs(streak.isEmpty() ? firing : streak.get(streak.size() - 1));
+            if (excused.touches(lastUs, atUs(firing)) || wasAnswered(history, rule, lastUs, atUs(firing))) {
+                streak.clear();
+            }
+            streak.add(firing);
+            long fromUs = atUs(streak.get(0));
+            if (streak.size() >= FEWEST_TO_JUDGE && atUs(firing) - fromUs > LONGEST_US) {
+                findings.add(
+                        rule.name() + " served none of its " + streak.size() + " firings from " + Times.millis(fromUs)
+                                + " ms to " + Times.millis(atUs(firing)) + " ms, with nothing in its way",
+                        Times.between(history.failures(rule), Attempt::decidedUs, fromUs, atUs(firing)));
+                return;
+            }
+        }
+    }
+
+    private static boolean wasAnswered(History history, Rule rule, long fromUs, long toUs) {
+        return !Times.between(history.firings(rule), Commit::decidedUs, fromUs, toUs)
+                        .isEmpty()
+                || Times.between(history.failures(rule), Attempt::decidedUs, fromUs, toUs).stream()
+                        .anyMatch(failure -> "overload".equals(failure.reason()));
+    }
+
+    private static long atUs(Expected firing) {
+        return firing.stimulus().atUs();
+    }
+}
