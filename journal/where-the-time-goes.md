@@ -29,7 +29,7 @@ Times are in ms. The first four columns are each phase's own percentiles, so p90
 | then | 0 | 194 | 432 | 1,180 | 21 | 32 | **398** |
 | whole wait | **158** | 396 | **709** | never | 157 | 162 | 866 |
 | its hospitals; their limit | 126; 62 | 352 | 670; 265 | never | | | |
-| its clinics; their limit | 237; 160 | 493 | 749; 405 | 2,490 | | | |
+| its clinics; their limit | 237; 155 | 493 | 749; 400 | 2,490 | | | |
 
 The campus is at about twice its limit, and the hospitals at two and a half times. The campus served all 40,300 firings in each run. The health system served 805,325 of 805,681. Every check passed in both.
 
