@@ -3,8 +3,6 @@ package org.rouse.simulation.capacity;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
-import org.rouse.shard.state.ConfigurationCheck;
-import org.rouse.tuples.Nameplate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +25,9 @@ import org.rouse.messages.proto.ToGateway;
 import org.rouse.messages.proto.Vote;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
+import org.rouse.shard.state.ConfigurationCheck;
 import org.rouse.shard.state.Plan;
+import org.rouse.tuples.Nameplate;
 import org.rouse.tuples.Value;
 
 /**
@@ -168,16 +168,20 @@ final class IdealCell implements Session.Served, Transport {
     }
 
     /** A stage is over only on devices that have been heard since they joined. */
-private void welcome(Unit unit, int incarnation) {
-if (unit.incarnation != incarnation) {
-unit.incarnation = incarnation;
-Nameplate nameplate = new Nameplate(ConfigurationCheck.pointsDigest(unit.spec), unit.spec.getSettings(), BigInteger.ZERO);
-Sample.Builder boot = Sample.newBuilder().setNumber(++unit.samples).setKind(Sample.Kind.BOOT).setValue(Protos.data(nameplate.toValue()));
-answer(() -> say(unit, GatewayItem.newBuilder().setSample(boot)));
-}
-}
+    private void welcome(Unit unit, int incarnation) {
+        if (unit.incarnation != incarnation) {
+            unit.incarnation = incarnation;
+            Nameplate nameplate =
+                    new Nameplate(ConfigurationCheck.pointsDigest(unit.spec), unit.spec.getSettings(), BigInteger.ZERO);
+            Sample.Builder boot = Sample.newBuilder()
+                    .setNumber(++unit.samples)
+                    .setKind(Sample.Kind.BOOT)
+                    .setValue(Protos.data(nameplate.toValue()));
+            answer(() -> say(unit, GatewayItem.newBuilder().setSample(boot)));
+        }
+    }
 
-private void enrol(Member member) {
+    private void enrol(Member member) {
         if (!byName.containsKey(member.getSpec().getName())) {
             Unit unit = new Unit(member.getSpec());
             byName.put(unit.spec.getName(), unit);

@@ -184,6 +184,37 @@ class SeededSequencesTest {
                 .hasSizeBetween(64, 120);
     }
 
+    /** No reading is above the greatest, so these rules never match, in the sensors' building or in another. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void noRuleSeesAReadingBesideAnAggregateThatLacksIt(long seed) {
+        random = new Random(new SplittableRandom(seed).nextLong());
+        Stage stage = new Stage(folder)
+                .radio(seed, "")
+                .allowanceUa(600)
+                .wireDelayMs(pick(1, 20))
+                .actuators("a/fan", "b/fan")
+                .rules("bag a/on holds (1); bag b/on holds (1)");
+        IntStream.range(0, 3).forEach(sensor -> stage.device("a/s-" + sensor, "sensor", "0"));
+        for (String home : List.of("a", "b")) {
+            stage.rules(
+                    "rule never-%s; priority safety; when; rd %s/on (1); rd a/s-0 (\"v\", ?v); if ?v > max of a/s-* (\"v\"); do; put %s/fan (\"v\", 1); end"
+                            .formatted(home, home, home));
+        }
+        stage.rules("rule reader; when; let ?most = max of a/s-* (\"v\"); do; put a/fan (\"v\", ?most); end");
+        for (int atMs = 3_000; atMs < TRAFFIC_MS; atMs += pick(1, 20, 150, 700, 2_000)) {
+            stage.sample(atMs, "a/s-" + random.nextInt(3), random.nextInt(10), "");
+        }
+        for (int atMs = 5_000 + random.nextInt(5_000); atMs < TRAFFIC_MS; atMs += 8_000 + random.nextInt(8_000)) {
+            stage.fault("at: " + atMs + "ms, do: kill, target: leader " + pick("a", "b") + ", for: 2s");
+        }
+        Played played = stage.play(70);
+
+        assertThat(played.commits("reader")).isNotEmpty();
+        assertThat(played.attempts("never-a")).isEmpty();
+        assertThat(played.attempts("never-b")).isEmpty();
+    }
+
     /** The output shows a hundred times the aggregate of the readings above {@code above}, or -100. */
     private record Drawn(String output, String kind, int above, int quorum) {
         String rule(String priority) {
