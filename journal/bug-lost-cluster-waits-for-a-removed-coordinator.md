@@ -1,11 +1,15 @@
 # A lost cluster waits for a coordinator that was removed
 
-**Found by** an independent test of the operator's tools, on real processes. The bug is open.
+**Found by** an independent test of the operator's tools, on real processes.
 
-**Shows.** Coordinator-4 has replaced coordinator-3, and the cluster is lost. Empty coordinators 1, 2 and 4 never found a cluster, so `restore` gets no answer.
+**Showed.** Coordinator-4 has replaced coordinator-3, and the cluster is lost. Empty coordinators 1, 2 and 4 never founded a cluster, so `restore` got no answer.
 
-**Cause.** The lowest numbers found the catalog whatever the cluster file lists, so that nodes with different files cannot found two.
+**Cause.** The numbers from one founded the catalog whatever the cluster file listed, so that nodes with different files could not found two.
 
-**Fix.** None yet. Start a coordinator-3 too, and remove it after the restore. The log and the manual now say that it is needed.
+**Fix.** The lowest numbers in the file are the founders. Each says in its heartbeats whom it counts on, and none stands or votes while
+another founder differs. An option that names the founders was passed over: the file already declares who exists.
 
-**Test.** The case of this name is expected to fail.
+**Cost.** Empty nodes whose files all leave out every living coordinator now found a second cluster, as coordinator-1 to -3 always could.
+Its identity differs, so the two count each other as down.
+
+**Test.** The case of this name, `FoundersTest` and `FirstStartTest`.

@@ -1,5 +1,6 @@
 package org.rouse.coordinator;
 
+import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,10 +43,24 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
         // One more than a majority, like a recovery, so that one who remembers is among them even if a disk is empty.
         String tooFew =
                 againstActingUnheard(census, new Witnesses(node, census).listedFor(""), 2, "founding a cluster");
-        return tooFew.isEmpty()
-                ? againstOverlookingALoneNode(census)
-                : tooFew + ". The first " + placement.getFoundersCount()
-                        + " by number count even if the file lacks them";
+        String other = againstOtherFounders(census, placement.getFoundersList());
+        return !other.isEmpty() ? other : tooFew.isEmpty() ? againstOverlookingALoneNode(census) : tooFew;
+    }
+
+    /** Nodes whose files differ could otherwise found two clusters. Release 0.4.1 always goes by the numbers from one. */
+    private static String againstOtherFounders(PeerSurvey census, List<String> founders) {
+        List<String> fromOne = IntStream.rangeClosed(1, founders.size())
+                .mapToObj(number -> "coordinator-" + number)
+                .toList();
+        for (String founder : founders) {
+            Heartbeat beat = census.kin().get(founder);
+            List<String> theirs = beat == null ? founders : beat.getFoundersCount() > 0 ? beat.getFoundersList() : fromOne;
+            if (!theirs.equals(founders)) {
+                return founder + " would found the cluster with " + String.join(", ", theirs) + ", and this node with "
+                        + String.join(", ", founders) + ". Give them the same cluster file and --replicas, and start them again";
+            }
+        }
+        return "";
     }
 
     /** However many newcomers agree that they have no cluster, the first may have been one by itself. */

@@ -9,7 +9,7 @@ import org.rouse.site.Place;
 /**
  * What a node is told when it starts.
  *
- * @param founders the coordinators that the cluster began with, in the same order on every node and at every start; a
+ * @param founders the coordinators of a new cluster. The first {@code replicas} of them found it, and must agree on who they are; a
  *     node that is not among them waits to be added
  * @param replicas the members of each group: 3 or 5, or 1 for a lone node
  * @param firstTokenHash {@link TokenGrant#hash} of the secret of {@link TokenGrant#FIRST}

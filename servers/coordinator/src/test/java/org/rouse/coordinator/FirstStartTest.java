@@ -79,6 +79,59 @@ class FirstStartTest {
     }
 
     @Test
+    void foundersWhoseFilesDifferWaitUntilTheyAgree() {
+        TestOperator site = new TestOperator(3, 3, 1);
+        site.wipe(1, 2, 3);
+        site.start(1, 2);
+        site.cluster.listOnly(1, 2, 4);
+        site.start(4);
+        site.waitS(30);
+        assertThat(site.cluster.status(4).catalogLeader()).isNull();
+
+        site.kill(1);
+        site.start(1);
+        site.waitS(30);
+        assertThat(site.cluster.status(4).catalogLeader()).isNull();
+
+        site.kill(2);
+        site.start(2);
+        site.waitS(5);
+        site.apply(4, Sites.of(2, ""));
+        site.commit(4, "b2", "first");
+    }
+
+    @Test
+    void fourOfFiveFoundNothingWhileOneOfThemCountsOnOthers() {
+        TestOperator site = new TestOperator(5, 5, 1);
+        site.wipe(1, 2, 3, 4, 5);
+        site.start(1, 2, 3);
+        site.cluster.listOnly(1, 2, 3, 4, 6);
+        site.start(4);
+        site.waitS(30);
+
+        assertThat(site.cluster.status(1).catalogLeader()).isNull();
+    }
+
+    @Test
+    void anEmptyNodeThatTakesItselfForAFounderJoinsTheClusterThatThereIs() {
+        TestOperator site = new TestOperator(4, 3, 1);
+        site.commit(1, "b1", "kept");
+        site.cluster.await(site.cluster.node(1).removeCoordinator(TestCluster.name(3), "admin"));
+        site.waitS(30);
+        site.kill(3);
+        site.wipe(4);
+        site.cluster.listOnly(1, 2, 4);
+
+        site.start(4);
+
+        site.cluster.runUntil(() -> site.cluster.status(4).margin().failuresToSpare() == 1, 60);
+        site.kill(1);
+        site.waitS(5);
+        site.apply(4, Sites.of(2, ""));
+        assertThat(site.notes(4, "b1")).isOne();
+    }
+
+    @Test
     void fourFoundAClusterWithoutTheFirstOnceItIsOutOfTheClusterFile() {
         TestOperator site = new TestOperator(5, 5, 1);
         site.wipe(1, 2, 3, 4, 5);

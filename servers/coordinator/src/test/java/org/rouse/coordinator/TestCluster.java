@@ -183,6 +183,12 @@ final class TestCluster {
         settings = new NodeSettings(names, replicas, settings.firstTokenHash());
     }
 
+    /** The cluster file of the nodes that start from now on. */
+    void listOnly(int... numbers) {
+        settings = new NodeSettings(
+                IntStream.of(numbers).mapToObj(TestCluster::name).toList(), settings.replicas(), settings.firstTokenHash());
+    }
+
     /** Empties every node, and starts them on credentials that came with this first token. */
     void startAgainFrom(String firstSecret) {
         settings = new NodeSettings(settings.founders(), settings.replicas(), TokenGrant.hash(firstSecret));

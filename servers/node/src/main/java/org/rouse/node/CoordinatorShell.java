@@ -1,5 +1,7 @@
 package org.rouse.node;
 
+import java.util.Comparator;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -191,20 +193,22 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
         }
     }
 
-    // The lowest numbers found the catalog whatever is listed, so that every node agrees on them as the list changes.
+    /** The listed coordinators, beginning with the lowest numbers. Those found the catalog, if their files agree on who they are. */
     static List<String> founders(Collection<String> listed, int replicas) {
+        List<String> founders = new ArrayList<>(listed);
         // Four of five can found a cluster, but wait for the first unless it is taken out of the file.
-        boolean firstIsGone =
-                replicas == 5 && !listed.contains(Identity.coordinator(1).name());
-        if (listed.size() + (firstIsGone ? 1 : 0) < replicas) {
+        String first = Identity.coordinator(1).name();
+        if (replicas == 5 && listed.size() == 4 && !listed.contains(first)) {
+            founders.add(first);
+        }
+        if (founders.size() < replicas) {
             throw new IllegalArgumentException(
                     replicas + " replicas need as many coordinators, but only " + listed.size() + " are listed");
         }
-        return Stream.concat(
-                        IntStream.rangeClosed(1, replicas)
-                                .mapToObj(number -> Identity.coordinator(number).name()),
-                        listed.stream())
-                .distinct()
+        List<String> lowest = founders.stream()
+                .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+                .limit(replicas)
                 .toList();
+        return Stream.concat(lowest.stream(), listed.stream()).distinct().toList();
     }
 }

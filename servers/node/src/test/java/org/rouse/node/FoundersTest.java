@@ -14,6 +14,12 @@ class FoundersTest {
         assertThatThrownBy(() -> CoordinatorShell.founders(rows(1, 4), 5)).hasMessageContaining("only 4 are listed");
     }
 
+    @Test
+    void theLowestNumbersInTheFileFoundTheCluster() {
+        assertThat(CoordinatorShell.founders(List.of("coordinator-10", "coordinator-4", "coordinator-2", "coordinator-9"), 3))
+                .containsExactly("coordinator-2", "coordinator-4", "coordinator-9", "coordinator-10");
+    }
+
     private static List<String> rows(int first, int last) {
         return IntStream.rangeClosed(first, last)
                 .mapToObj(number -> "coordinator-" + number)

@@ -357,6 +357,9 @@ public final class NodeHeartbeats {
         fitness.describe(own, others, loop.nowUs());
         describeDisk(own);
         partners.stream().filter(transport::isRelayed).forEach(own::addRelayed);
+        if (directory.getVersion() == 0) {
+            own.addAllFounders(directory.getCatalog().getFoundersList());
+        }
         own.setWallS(loop.wallUs() / 1_000_000);
         transport.setAllStarved(fitness.areAllStarved(loop.nowUs()));
         Gossip beat = Gossip.newBuilder()
