@@ -69,8 +69,9 @@ public final class ApiServer implements AutoCloseable {
         }
         Routes routes = new Routes(coordinator, limits, credentials.folder().resolve(SignInSettings.FILE));
         int threads = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 4));
+        ConnectionLimit connections = new ConnectionLimit(limits.connections());
         Vertx vertx = Vertx.builder()
-                .withTransport(new ConnectionLimit(limits.connections()))
+                .withTransport(connections)
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(threads)
                         .setUseDaemonThread(true)
@@ -85,7 +86,7 @@ public final class ApiServer implements AutoCloseable {
                     () -> context -> vertx.createHttpServer(options)
                             .connectionHandler(connection -> connection.exceptionHandler(resetByClient -> {}))
                             .exceptionHandler(strangerOrBrokenHandshake -> {})
-                            .requestHandler(routes.router(vertx))
+                            .requestHandler(routes.router(vertx, connections))
                             .listen(shared)
                             .onSuccess(server -> port.set(server.actualPort())),
                     new DeploymentOptions().setInstances(threads)));

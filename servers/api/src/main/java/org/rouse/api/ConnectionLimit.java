@@ -1,5 +1,14 @@
 package org.rouse.api;
 
+import io.vertx.core.net.impl.ConnectionBase;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.RoutingContext;
+import java.util.function.Predicate;
+import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.Set;
+import io.netty.util.AttributeKey;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -12,15 +21,67 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts connections as they are accepted, and closes those past the limit. Vert.x tells of one only after its TLS handshake, and
- * those that never finish theirs could take all of the node's file descriptors.
+ * Counts connections as they are accepted. Vert.x tells of one only after its TLS handshake, and those that never finish theirs could
+ * take all of the node's file descriptors.
+ *
+ * <p>A tenth more are <b>spare</b>, each for one request of a token that may send {@code safety} transactions. Whose a connection is shows
+ * only with its request, so a new one takes the place of the spare one that has been silent for longest.
  */
 final class ConnectionLimit implements Transport {
+    private static final int SPARE_ONE_IN = 10;
+    private static final AttributeKey<Boolean> SPARE = AttributeKey.valueOf("rouse.spare");
+
     private final int most;
+    /** The spare connections that have yet to send a request, the oldest first. It guards {@link #claimed} too. */
+    private final Set<Channel> unclaimed = new LinkedHashSet<>();
+
+    private final Set<Channel> claimed = new HashSet<>();
     private final AtomicInteger open = new AtomicInteger();
 
     ConnectionLimit(int most) {
         this.most = most;
+    }
+
+    /** Passes a request on, unless it has come on a spare connection and is not worthy of one. That connection is closed. */
+    void admit(RoutingContext routing, Predicate<HttpServerRequest> isWorthy) {
+        Channel connection = ((ConnectionBase) routing.request().connection()).channel();
+        if (!connection.hasAttr(SPARE)) {
+            routing.next();
+        } else if (isWorthy.test(routing.request()) && claim(connection)) {
+            routing.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+            routing.addBodyEndHandler(sent -> routing.request().connection().close());
+            routing.next();
+        } else {
+            var unused = connection.close();
+        }
+    }
+
+    private boolean claim(Channel connection) {
+        synchronized (unclaimed) {
+            return unclaimed.remove(connection) && claimed.add(connection);
+        }
+    }
+
+    private boolean takeAsSpare(Channel connection) {
+        synchronized (unclaimed) {
+            if (unclaimed.size() + claimed.size() > most / SPARE_ONE_IN) {
+                if (unclaimed.isEmpty()) {
+                    return false;
+                }
+                Channel oldest = unclaimed.iterator().next();
+                unclaimed.remove(oldest);
+                var unused = oldest.close();
+            }
+            unclaimed.add(connection);
+        }
+        connection.attr(SPARE).set(true);
+        var unused = connection.closeFuture().addListener(closed -> {
+            synchronized (unclaimed) {
+                unclaimed.remove(connection);
+                claimed.remove(connection);
+            }
+        });
+        return true;
     }
 
     @Override
@@ -55,12 +116,13 @@ final class ConnectionLimit implements Transport {
         @Override
         public void channelRead(ChannelHandlerContext listener, Object accepted) {
             Channel connection = (Channel) accepted;
-            if (open.get() >= most) {
+            if (open.get() < most) {
+                open.incrementAndGet();
+                var unused = connection.closeFuture().addListener(closed -> open.decrementAndGet());
+            } else if (!takeAsSpare(connection)) {
                 connection.unsafe().closeForcibly();
                 return;
             }
-            open.incrementAndGet();
-            var unused = connection.closeFuture().addListener(closed -> open.decrementAndGet());
             listener.fireChannelRead(connection);
         }
     }

@@ -1,5 +1,7 @@
 package org.rouse.api;
 
+import org.rouse.coordinator.UnavailableException;
+import io.vertx.core.http.HttpServerRequest;
 import static org.rouse.coordinator.TokenGrant.Role.ADMIN;
 import static org.rouse.coordinator.TokenGrant.Role.OPERATOR;
 import static org.rouse.coordinator.TokenGrant.Role.VIEWER;
@@ -63,7 +65,7 @@ final class Routes {
         late.look();
     }
 
-    Router router(Vertx vertx) {
+    Router router(Vertx vertx, ConnectionLimit connections) {
         Function<Call, TransactionRoutes> transactions = call -> new TransactionRoutes(gate.clusterFor(call), metrics);
         Function<Call, BagRoutes> bags = call -> new BagRoutes(gate.clusterFor(call));
         Function<Call, AdminRoutes> admin = call -> new AdminRoutes(gate.clusterFor(call));
@@ -73,6 +75,7 @@ final class Routes {
         Function<Call, RecoveryRoutes> mending = call -> new RecoveryRoutes(gate.clusterFor(call));
         Function<Call, BackupFiles> backups = call -> new BackupFiles(gate.clusterFor(call));
         Router router = Router.router(vertx);
+        router.route().handler(routing -> connections.admit(routing, this::mayBeSafety));
         router.route().handler(peers::admit);
 
         router.post("/v1/transactions")
@@ -224,6 +227,16 @@ final class Routes {
         explain(router, Kind.NOT_FOUND, "there is no such path; /openapi.yaml lists them");
         explain(router, Kind.WRONG_METHOD, "this path takes another method; see /openapi.yaml");
         return router;
+    }
+
+    private boolean mayBeSafety(HttpServerRequest request) {
+        try {
+            return request.method().equals(HttpMethod.POST)
+                    && "/v1/transactions".equals(request.path())
+                    && gate.identify(request).safety();
+        } catch (Rejection | UnavailableException unknown) {
+            return false;
+        }
     }
 
     private void stream(Call call) {

@@ -246,6 +246,30 @@ class AccessTest extends ApiFixture {
     }
 
     @Test
+    void aNodeWhoseConnectionsAreAllTakenStillTakesSafety() throws Exception {
+        server = start(cluster, false, new ApiLimits(1_000, 100, 1, 10, 40 << 20, 1 << 20));
+        List<Socket> silent = new ArrayList<>();
+        try {
+            for (int round = 0; round < 5; round++) {
+                for (int more = 0; more < 20; more++) {
+                    silent.add(new Socket(server.address().getAddress(), server.address().getPort()));
+                }
+                assertThatThrownBy(post(PUT)::get).hasCauseInstanceOf(IOException.class);
+
+                var urgent = send("admin", "POST", "/v1/transactions", PUT.replace("{", "{\"priority\": \"safety\", "));
+                cluster.asked.take().decide(Outcome.COMMITTED);
+                assertThat(urgent.get().statusCode()).isEqualTo(200);
+            }
+            silent.get(10).setSoTimeout(30_000);
+            assertThat(silent.get(10).getInputStream().read()).as("a spare one has given way").isEqualTo(-1);
+        } finally {
+            for (Socket socket : silent) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
     void neitherEndSpeaksPlainHttpBeyondLoopback() {
         assertThat(ApiServer.needsTls(new InetSocketAddress(0))).isTrue();
         assertThat(ApiServer.needsTls(ANY_PORT)).isFalse();

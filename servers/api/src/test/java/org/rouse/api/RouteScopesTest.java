@@ -126,7 +126,7 @@ class RouteScopesTest extends ApiFixture {
         Vertx vertx = Vertx.vertx();
         try {
             List<Route> served = new Routes(cluster, ApiLimits.DEFAULT, scratch)
-                    .router(vertx)
+                    .router(vertx, new ConnectionLimit(1))
                     .getRoutes();
 
             assertThat(served.stream()
