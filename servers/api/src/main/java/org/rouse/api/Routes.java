@@ -1,7 +1,5 @@
 package org.rouse.api;
 
-import org.rouse.coordinator.UnavailableException;
-import io.vertx.core.http.HttpServerRequest;
 import static org.rouse.coordinator.TokenGrant.Role.ADMIN;
 import static org.rouse.coordinator.TokenGrant.Role.OPERATOR;
 import static org.rouse.coordinator.TokenGrant.Role.VIEWER;
@@ -9,6 +7,7 @@ import static org.rouse.coordinator.TokenGrant.Role.VIEWER;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import java.util.function.Predicate;
 import org.rouse.api.Rejection.Kind;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.TokenGrant;
+import org.rouse.coordinator.UnavailableException;
 
 /** Every path of the API, the role that it needs, and whether a token with a scope may use it. */
 final class Routes {

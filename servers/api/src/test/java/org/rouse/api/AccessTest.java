@@ -252,7 +252,8 @@ class AccessTest extends ApiFixture {
         try {
             for (int round = 0; round < 5; round++) {
                 for (int more = 0; more < 20; more++) {
-                    silent.add(new Socket(server.address().getAddress(), server.address().getPort()));
+                    silent.add(new Socket(
+                            server.address().getAddress(), server.address().getPort()));
                 }
                 assertThatThrownBy(post(PUT)::get).hasCauseInstanceOf(IOException.class);
 
@@ -261,7 +262,9 @@ class AccessTest extends ApiFixture {
                 assertThat(urgent.get().statusCode()).isEqualTo(200);
             }
             silent.get(10).setSoTimeout(30_000);
-            assertThat(silent.get(10).getInputStream().read()).as("a spare one has given way").isEqualTo(-1);
+            assertThat(silent.get(10).getInputStream().read())
+                    .as("a spare one has given way")
+                    .isEqualTo(-1);
         } finally {
             for (Socket socket : silent) {
                 socket.close();

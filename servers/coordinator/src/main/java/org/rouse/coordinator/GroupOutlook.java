@@ -1,9 +1,9 @@
 package org.rouse.coordinator;
 
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.peers.PeerSurvey;
 import org.rouse.coordinator.peers.Testimony;
@@ -54,10 +54,12 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
                 .toList();
         for (String founder : founders) {
             Heartbeat beat = census.kin().get(founder);
-            List<String> theirs = beat == null ? founders : beat.getFoundersCount() > 0 ? beat.getFoundersList() : fromOne;
+            List<String> theirs =
+                    beat == null ? founders : beat.getFoundersCount() > 0 ? beat.getFoundersList() : fromOne;
             if (!theirs.equals(founders)) {
                 return founder + " would found the cluster with " + String.join(", ", theirs) + ", and this node with "
-                        + String.join(", ", founders) + ". Give them the same cluster file and --replicas, and start them again";
+                        + String.join(", ", founders)
+                        + ". Give them the same cluster file and --replicas, and start them again";
             }
         }
         return "";

@@ -186,7 +186,9 @@ final class TestCluster {
     /** The cluster file of the nodes that start from now on. */
     void listOnly(int... numbers) {
         settings = new NodeSettings(
-                IntStream.of(numbers).mapToObj(TestCluster::name).toList(), settings.replicas(), settings.firstTokenHash());
+                IntStream.of(numbers).mapToObj(TestCluster::name).toList(),
+                settings.replicas(),
+                settings.firstTokenHash());
     }
 
     /** Empties every node, and starts them on credentials that came with this first token. */

@@ -16,7 +16,8 @@ class FoundersTest {
 
     @Test
     void theLowestNumbersInTheFileFoundTheCluster() {
-        assertThat(CoordinatorShell.founders(List.of("coordinator-10", "coordinator-4", "coordinator-2", "coordinator-9"), 3))
+        assertThat(CoordinatorShell.founders(
+                        List.of("coordinator-10", "coordinator-4", "coordinator-2", "coordinator-9"), 3))
                 .containsExactly("coordinator-2", "coordinator-4", "coordinator-9", "coordinator-10");
     }
 
