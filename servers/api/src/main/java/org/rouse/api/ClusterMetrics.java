@@ -34,7 +34,7 @@ final class ClusterMetrics {
         for (ClusterStatus.Site site : cluster.margin().sites()) {
             Integer spare = site.failuresToSpare();
             if (spare != null) {
-                page.sample(spare, "site", site.name());
+                page.sample(spare, "site", site.name().isEmpty() ? "(data centres)" : site.name());
             }
         }
         page.family("rouse_coordinator_disk_slow", "gauge", "Whether its disk is too slow to count as a spare");

@@ -132,6 +132,8 @@ class AdminRoutesTest extends ApiFixture {
                         "rouse_api_transaction_seconds_bucket{le=\"+Inf\"} 1",
                         "rouse_building_committed_total{building=\"b1\"} 42",
                         "rouse_coordinator_disk_free_bytes{coordinator=\"coordinator-1\"} 3145728",
+                        "rouse_site_failures_to_spare{site=\"(data centres)\"} 0",
+                        "rouse_coordinator_disk_slow{coordinator=\"coordinator-1\"} 0",
                         "rouse_building_up{building=\"b2\"} 0")
                 .allMatch(line ->
                         line.matches("# (HELP|TYPE) \\w+ .+|\\w+(\\{\\w+=\"[^\"]+\"(,\\w+=\"[^\"]+\")*})? [0-9.]+"));
