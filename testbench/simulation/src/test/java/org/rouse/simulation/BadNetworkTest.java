@@ -131,6 +131,25 @@ class BadNetworkTest {
     }
 
     @Test
+    void followersThatWereCutOffInTurnDoNotWaitLongerForALeaderThatFallsSilent() throws IOException {
+        List<String> leaders = new ArrayList<>();
+        play("faults: [{at: 20s, do: pause, target: leader b1, for: 10s}]\n", campus -> {
+            for (int turn = 0; turn < 6; turn++) {
+                int index = turn % 2;
+                campus.loop().after(4 * SECOND_US + turn * 2_500_000L, () -> {
+                    List<String> followers = new ArrayList<>(campus.membersOf("b1"));
+                    followers.remove(campus.leaderOf("b1"));
+                    cutOff(campus, followers.get(index), true);
+                    campus.loop().after(2 * SECOND_US, () -> cutOff(campus, followers.get(index), false));
+                });
+            }
+            campus.loop().after(19_900_000, () -> leaders.add(campus.leaderOf("b1")));
+            campus.loop().after(21 * SECOND_US, () -> leaders.add(campus.leaderOf("b1")));
+        });
+        assertThat(leaders).doesNotContainNull().doesNotHaveDuplicates();
+    }
+
+    @Test
     void aFarLeaderThatFallsSilentIsReplaced() throws IOException {
         List<String> leaders = new ArrayList<>();
         play(FIVE + "wire_delay: 350ms\nfaults: [{at: 10s, do: pause, target: leader b1, for: 10s}]\n", campus -> {
@@ -138,6 +157,13 @@ class BadNetworkTest {
             campus.loop().after(16 * SECOND_US, () -> leaders.add(campus.leaderOf("b1")));
         });
         assertThat(leaders).doesNotContainNull().doesNotHaveDuplicates();
+    }
+
+    private static void cutOff(SimulatedCampus campus, String node, boolean begins) {
+        for (String other : campus.membersOf("b1")) {
+            campus.network().cut(node, other, begins && !other.equals(node));
+            campus.network().cut(other, node, begins && !other.equals(node));
+        }
     }
 
     private static void muteFollowers(SimulatedCampus campus, long forUs) {

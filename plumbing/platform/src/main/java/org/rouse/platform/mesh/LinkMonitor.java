@@ -16,7 +16,7 @@ import org.rouse.platform.Delays;
  * mesh's loop, and any thread may read it.
  *
  * <p>Long stalls count only if most links have them. Then the trouble is the network's or this node's, and another leader
- * would be no better. A single node that keeps stalling is not waited for.
+ * would be no better. A single node that keeps stalling is not waited for. Stalls of all links at once are this node's {@link Deafness}.
  */
 final class LinkMonitor {
     /** A beat, one packet that TCP had to send again after its 200 ms, and a beat to spare. */
@@ -32,11 +32,16 @@ final class LinkMonitor {
 
     private final Map<String, ArrayDeque<Long>> tripsUs = new HashMap<>();
     private final Map<String, Reading> readings = new ConcurrentHashMap<>();
+    private final Deafness deafness;
     private long readUs;
     /** Since when this node has run without a stall, during which messages wait unread. */
     private long listeningSinceUs;
 
     private record Reading(Delays delays, long silentFromUs, long heardUs, long readUs) {}
+
+    LinkMonitor(Deafness deafness) {
+        this.deafness = deafness;
+    }
 
     void timed(String node, long roundTripUs) {
         ArrayDeque<Long> trips = tripsUs.computeIfAbsent(node, first -> new ArrayDeque<>());
@@ -51,9 +56,10 @@ final class LinkMonitor {
         readUs = nowUs;
         long commonUs = commonStallUs(links, nowUs);
         for (MeshRoute link : links) {
-            long jitterUs = Math.min(MOST_JITTER_US, STALL_MARGIN * Math.max(commonUs, link.briefStallUs(nowUs)));
-            ArrayDeque<Long> trips = tripsUs.get(link.node);
             long heardUs = link.heardUs();
+            long stallUs = Math.max(Math.max(commonUs, link.briefStallUs(nowUs)), deafness.excusesUs(heardUs, nowUs));
+            long jitterUs = Math.min(MOST_JITTER_US, STALL_MARGIN * stallUs);
+            ArrayDeque<Long> trips = tripsUs.get(link.node);
             long silentFromUs = link.wasEverHeard()
                     ? Math.max(heardUs, listeningSinceUs) + SILENCE_US + Math.max(0, jitterUs - SPARE_US)
                     : Long.MAX_VALUE;

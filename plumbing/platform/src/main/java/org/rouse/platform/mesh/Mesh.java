@@ -57,7 +57,8 @@ public final class Mesh implements Transport {
     private final boolean coordinator;
     private final Map<String, MeshRoute> links = new ConcurrentHashMap<>();
     private final Map<String, MeshRoute> coordinators = new ConcurrentSkipListMap<>();
-    private final LinkMonitor linkMonitor = new LinkMonitor();
+    private final Deafness deafness = new Deafness();
+    private final LinkMonitor linkMonitor = new LinkMonitor(deafness);
     private volatile Predicate<String> isMeasured = node -> true;
     private final AtomicBoolean ticking = new AtomicBoolean(true);
     private int relayTurn;
@@ -312,7 +313,7 @@ public final class Mesh implements Transport {
     private MeshRoute link(String node) {
         MeshRoute link = links.get(node);
         if (link == null) {
-            link = links.computeIfAbsent(node, MeshRoute::new);
+            link = links.computeIfAbsent(node, first -> new MeshRoute(first, deafness));
             if (link.toCoordinator) {
                 coordinators.put(node, link);
             }

@@ -29,6 +29,7 @@ final class MeshRoute {
     final String node;
     final boolean toCoordinator;
     private final Stalls stalls = new Stalls();
+    private final Deafness deafness;
 
     private Route route = new Route(null, 0);
     private long usedUs = NEVER;
@@ -56,7 +57,8 @@ final class MeshRoute {
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Stamped(@Nullable String relay, byte[] bytes) {}
 
-    MeshRoute(String node) {
+    MeshRoute(String node, Deafness deafness) {
+        this.deafness = deafness;
         this.node = node;
         toCoordinator = Transport.isCoordinator(node);
     }
@@ -101,7 +103,10 @@ final class MeshRoute {
         } else if (stamp.route() < theirRoute) {
             return false;
         } else if (toCoordinator) {
-            stalls.note(nowUs - heardUs - Mesh.BEAT_US, nowUs);
+            long stallUs = nowUs - heardUs - Mesh.BEAT_US;
+            if (!deafness.explains(heardUs, nowUs) || stallUs <= Stalls.BRIEF_US) {
+                stalls.note(stallUs, nowUs);
+            }
         }
         theirRoute = stamp.route();
         resumedUs = nowUs - heardUs > BREAK_US ? nowUs : resumedUs;

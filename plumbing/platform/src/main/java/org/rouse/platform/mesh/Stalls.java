@@ -10,7 +10,7 @@ import java.util.List;
 final class Stalls {
     private static final long REMEMBERED_US = 20_000_000;
     /** Up to here a single stall counts, such as a collector's pause or one lost packet. */
-    private static final long BRIEF_US = 300_000;
+    static final long BRIEF_US = 300_000;
 
     private static final long OUTAGE_US = 5_000_000;
     private static final long NEGLIGIBLE_US = 10_000;

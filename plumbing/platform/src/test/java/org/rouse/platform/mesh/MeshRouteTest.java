@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class MeshRouteTest {
-    private final MeshRoute route = new MeshRoute("coordinator-2");
+    private final MeshRoute route = new MeshRoute("coordinator-2", new Deafness());
 
     @Test
     void aLateMessageOfAnEarlierLifeIsDropped() {

@@ -27,6 +27,9 @@ public final class EnergyAccount {
     /** A part is taken only if the device can afford to wait for its outcome. */
     private static final long PART_US = 100 * MS;
 
+    /** A round may keep the device awake for this long, however small its allowance. */
+    private static final long ROOM_US = 4_000 * MS;
+
     private static final double AWAKE_UA = 6_000;
     private static final double HOUR_US = 60.0 * MINUTE;
     private static final double DAY_US = 24 * HOUR_US;
@@ -42,7 +45,10 @@ public final class EnergyAccount {
     /** The awake time that a day's allowance pays for. */
     private final double dayUs;
 
+    /** The level by which it guards itself, and the whole of it, which its shard is told. */
     private double levelUs;
+
+    private double wholeLevelUs;
     private double unavoidableUs;
     /** How far all its spending is ahead of the allowance. */
     private double excessUs;
@@ -60,6 +66,7 @@ public final class EnergyAccount {
         refillRate = board.provisioning().allowanceUa() / AWAKE_UA;
         dayUs = refillRate * DAY_US;
         levelUs = Math.min(BatteryBudget.MUTE * dayUs, (double) memory.spentMs() * MS);
+        wholeLevelUs = levelUs;
         excessUs = levelUs;
         latelyUs = levelUs;
     }
@@ -72,11 +79,13 @@ public final class EnergyAccount {
         settledAtUs += elapsedUs;
         settledAwakeUs += spentUs;
         levelUs = Math.max(0, levelUs - BatteryBudget.FALL * refillUs);
+        wholeLevelUs = Math.max(0, wholeLevelUs - BatteryBudget.FALL * refillUs);
         unavoidableUs = Math.max(0, unavoidableUs - refillUs);
         excessUs = Math.min(MOST_EXCESS * dayUs, Math.max(0, excessUs - refillUs) + spentUs);
         latelyUs = latelyUs * StrictMath.exp(-elapsedUs / HOUR_US) + spentUs;
         if (onTransactions) {
             levelUs += spentUs;
+            wholeLevelUs += spentUs;
         } else if (spentUs > 0) {
             unavoidableUs = Math.min(1.01 * dayUs, unavoidableUs + spentUs);
             board.log().unavoidable(spentUs);
@@ -109,8 +118,8 @@ public final class EnergyAccount {
             return Optional.empty();
         }
         toldAwakeUs = settledAwakeUs;
-        return Optional.of(
-                new Uplink.Spending((int) (1000 * levelUs / dayUs), (int) (100 * latelyUs / (refillRate * HOUR_US))));
+        return Optional.of(new Uplink.Spending(
+                (int) (1000 * wholeLevelUs / dayUs), (int) (100 * latelyUs / (refillRate * HOUR_US))));
     }
 
     /** Whether it takes a new part. A safety part may take the last of what it has. */
@@ -118,9 +127,20 @@ public final class EnergyAccount {
         return listenableUs() > (safety ? 0 : PART_US);
     }
 
-    /** An offer costs less than being asked, but is wasted on a rule that the shard is holding back. */
-    public boolean affordsOffers() {
-        return levelUs < BatteryBudget.SLOWED * dayUs;
+    /**
+     * A part has been taken or has ended, which only its shard brings about. That shard decides what the device may spend, so the device
+     * keeps room for the next. What makes it deaf is a gateway that keeps it awake with no part.
+     */
+    public void servedAPart() {
+        if (mayListen()) {
+            double mostUs = Math.min(BatteryBudget.RESERVE_SPENT * dayUs, BatteryBudget.DEAF * dayUs - ROOM_US);
+            levelUs = Math.max(0, Math.min(levelUs, mostUs));
+        }
+    }
+
+    /** An event has been taken, so its report was no chatter. */
+    public void eventTaken() {
+        unavoidableUs = Math.max(0, unavoidableUs - PART_US);
     }
 
     public boolean isHalfFull() {

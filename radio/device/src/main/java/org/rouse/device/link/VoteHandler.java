@@ -16,6 +16,7 @@ import org.rouse.device.memory.Memory;
 import org.rouse.wire.Brief;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Hints;
+import org.rouse.wire.Op;
 import org.rouse.wire.Uplink;
 import org.rouse.wire.Uplink.Answer;
 
@@ -78,6 +79,7 @@ final class VoteHandler {
                 requestedListening.expect(2 * Brief.AFTER_CALL_MS * Uptime.MS);
             }
         } else if (!(verdict instanceof Verdict.Over)) {
+            energyAccount.servedAPart();
             if (!(verdict instanceof Verdict.Repeated && outbox.isSaying(prepare.number()))) {
                 outbox.vote(prepare.number(), hints.copies());
             }
@@ -87,7 +89,7 @@ final class VoteHandler {
 
     void offer(Reading reading) {
         long number = memory.nextNumber();
-        if (energyAccount.affordsOffers()) {
+        if (energyAccount.admits(false)) {
             voter.offer(reading);
         }
         if (memory.lock(number) != null) {
@@ -97,7 +99,7 @@ final class VoteHandler {
 
     /** Takes a wake call for the prepare that is likely to follow it. True if it has voted. */
     boolean answerCall(Brief brief, long nowMs) {
-        Lock lock = energyAccount.affordsOffers()
+        Lock lock = energyAccount.admits(false)
                 ? preparePredictor.guess(nowMs).flatMap(voter::ready).orElse(null)
                 : null;
         if (lock != null) {
@@ -131,8 +133,15 @@ final class VoteHandler {
     }
 
     private boolean commit(Downlink.Commit commit, @Nullable Start start) {
+        Lock lock = memory.lock(commit.number());
         if (!voter.commit(commit.number(), commit.value(), start)) {
             return false;
+        }
+        if (lock != null) {
+            energyAccount.servedAPart();
+            if (lock.ops().stream().anyMatch(Op.GetEvent.class::isInstance)) {
+                energyAccount.eventTaken();
+            }
         }
         acks.put(commit.number(), commit.ack());
         hasNewCommit = true;
@@ -141,6 +150,9 @@ final class VoteHandler {
     }
 
     void release(long number) {
+        if (memory.lock(number) != null) {
+            energyAccount.servedAPart();
+        }
         voter.release(number);
         passOnNotices();
     }

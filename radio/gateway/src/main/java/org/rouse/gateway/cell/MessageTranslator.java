@@ -16,6 +16,7 @@ import org.rouse.messages.proto.Welcome;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
+import org.rouse.wire.GatewayLink;
 import org.rouse.wire.OfferClock;
 import org.rouse.wire.Op;
 import org.rouse.wire.Uplink;
@@ -98,10 +99,11 @@ public final class MessageTranslator {
                 .build();
     }
 
-    static Spending spending(Uplink.Spending spending) {
+    static Spending spending(Uplink.Spending spending, int radioVersion) {
         return Spending.newBuilder()
                 .setLevel(spending.level())
                 .setPercent(spending.percent())
+                .setGoesBeyond(radioVersion > GatewayLink.PREVIOUS_VERSION)
                 .build();
     }
 

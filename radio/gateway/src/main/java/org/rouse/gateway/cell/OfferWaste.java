@@ -3,6 +3,8 @@ package org.rouse.gateway.cell;
 /**
  * Books what one device spends on offers that serve no part. The device cannot tell those from the others, and no rule is to blame
  * for them. Past a small share of its allowance it is invited to make none until that is paid for. Its rules then ask for its vote.
+ *
+ * <p>Offers are priced by how long the shard takes now. So a bar that a slow log brought on ends with the first quick answer.
  */
 public final class OfferWaste {
     /** So much of a day's allowance may go at once, and as much again in each hour. */
@@ -20,7 +22,13 @@ public final class OfferWaste {
     private static final long PAID_BY_A_USE_US = 100_000;
 
     private double mostUs = Double.POSITIVE_INFINITY;
+
+    /** The unused offers that are still to be paid for, what they cost, and how much of that was waiting for the shard. */
+    private double offers;
+
     private double wastedUs;
+    private double waitedUs;
+
     private long settledUs;
     private boolean tooMuch;
     private long lastHeldUs;
@@ -33,12 +41,23 @@ public final class OfferWaste {
     void unused(long heldUs, int hops, long nowUs) {
         settle(nowUs);
         lastHeldUs = heldUs;
+        offers++;
+        waitedUs += (double) Math.min(heldUs, LONGEST_LISTENING_US);
         wastedUs += (double) (Math.min(heldUs, LONGEST_LISTENING_US) + hops * LISTENS_US_A_HOP);
         tooMuch |= wastedUs > mostUs;
     }
 
+    /** An offer has served a part, or one would have if it had been invited. */
     void used() {
-        wastedUs = Math.max(0, wastedUs - PAID_BY_A_USE_US);
+        pay(PAID_BY_A_USE_US);
+    }
+
+    /** The shard has just answered the device this quickly. Whatever longer its offers waited was the doing of a trouble that is over. */
+    void answeredIn(long tookUs) {
+        double excusedUs = Math.max(0, waitedUs - offers * (double) tookUs);
+        waitedUs -= excusedUs;
+        wastedUs -= excusedUs;
+        lastHeldUs = Math.min(lastHeldUs, tookUs);
     }
 
     /** How long the shard took over the last offer that it did not use. */
@@ -55,8 +74,15 @@ public final class OfferWaste {
 
     private void settle(long nowUs) {
         if (nowUs > settledUs) {
-            wastedUs = Math.max(0, wastedUs - mostUs * (double) (nowUs - settledUs) / HOUR_US);
+            pay(mostUs * (double) (nowUs - settledUs) / HOUR_US);
         }
         settledUs = nowUs;
+    }
+
+    private void pay(double paidUs) {
+        double left = wastedUs > paidUs ? 1 - paidUs / wastedUs : 0;
+        offers *= left;
+        wastedUs *= left;
+        waitedUs *= left;
     }
 }

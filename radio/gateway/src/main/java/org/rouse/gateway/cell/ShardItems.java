@@ -26,6 +26,9 @@ final class ShardItems {
     /** A vote at a call that is declined this late needs a call for its release, which its device may answer with the next. */
     private static final long DEAR_READY_US = 200_000;
 
+    /** A part that is asked for this soon after its device's report was most likely set off by it. */
+    private static final long OFFER_WOULD_SERVE_US = 200_000;
+
     private static final long MOST_BACKDATED_US = 1_000_000;
 
     private ShardItems() {}
@@ -69,8 +72,10 @@ final class ShardItems {
     }
 
     static void take(Peer peer, ShardItem item, long nowUs) {
-        if (item.hasRelease()) {
+        if (item.hasRelease() || item.hasCommit()) {
             bookOffer(peer, item, nowUs);
+        }
+        if (item.hasRelease()) {
             // Before its floor, which would drop a part that was never sent, and leave the release to be sent for
             // nothing.
             release(peer, item.getRelease(), nowUs);
@@ -79,7 +84,10 @@ final class ShardItems {
         switch (item.getKindCase()) {
             case PREPARE -> prepare(peer, item.getPrepare(), nowUs);
             case COMMIT -> commit(peer, item.getCommit(), nowUs);
-            case LOGGED -> peer.loggedNews |= peer.samples.log(item.getLogged());
+            case LOGGED -> {
+                peer.samples.waitedUs(item.getLogged(), nowUs).ifPresent(peer.offerWaste::answeredIn);
+                peer.loggedNews |= peer.samples.log(item.getLogged());
+            }
             case WELCOME -> welcome(peer, item.getWelcome());
             case PROBE -> probe(peer, item.getProbe(), nowUs);
             case EXPECT -> peer.listenWindows().pace.wanted(nowUs);
@@ -87,16 +95,23 @@ final class ShardItems {
         }
     }
 
-    private static void bookOffer(Peer peer, ShardItem release, long nowUs) {
-        Part part = peer.parts.get(release.getRelease());
+    private static void bookOffer(Peer peer, ShardItem outcome, long nowUs) {
+        Part part = peer.parts.get(
+                outcome.hasRelease()
+                        ? outcome.getRelease()
+                        : outcome.getCommit().getNumber());
         if (part == null || part.isOutcome()) {
             return;
         }
         long heldUs = nowUs - part.knownUs();
-        if (release.getUnused() && (part.wasOffered() || heldUs >= DEAR_READY_US)) {
+        if (!outcome.getUnused()) {
+            peer.offerWaste.answeredIn(heldUs);
+            boolean followsAReport = peer.samples.cameSince(part.knownUs() - OFFER_WOULD_SERVE_US);
+            if (part.wasOffered() || (followsAReport && peer.offerWaste.isTooMuch(nowUs))) {
+                peer.offerWaste.used();
+            }
+        } else if (part.wasOffered() || heldUs >= DEAR_READY_US) {
             peer.offerWaste.unused(heldUs, peer.path().hops(), nowUs);
-        } else if (part.wasOffered()) {
-            peer.offerWaste.used();
         }
     }
 

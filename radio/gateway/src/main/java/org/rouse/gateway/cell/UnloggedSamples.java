@@ -1,6 +1,7 @@
 package org.rouse.gateway.cell;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.rouse.messages.proto.Sample;
 
@@ -14,8 +15,9 @@ final class UnloggedSamples {
 
     private final TreeMap<Long, Kept> kept = new TreeMap<>();
     private long logged;
+    private long lastUs = Long.MIN_VALUE;
 
-    private record Kept(Sample sample, long heardUs) {}
+    private record Kept(Sample sample, long firstHeardUs, long heardUs) {}
 
     long logged() {
         return logged;
@@ -35,11 +37,23 @@ final class UnloggedSamples {
         if (earlier != null && nowUs - earlier.heardUs() < PASS_AGAIN_AFTER_US) {
             return false;
         }
-        kept.put(sample.getNumber(), new Kept(sample, nowUs));
+        kept.put(sample.getNumber(), new Kept(sample, earlier == null ? nowUs : earlier.firstHeardUs(), nowUs));
+        lastUs = nowUs;
         if (kept.size() > MAX_KEPT) {
             kept.pollLastEntry();
         }
         return true;
+    }
+
+    /** How long the newest of these has waited for the log, if it is kept. */
+    OptionalLong waitedUs(long upTo, long nowUs) {
+        Kept newest = kept.get(upTo);
+        return newest == null ? OptionalLong.empty() : OptionalLong.of(nowUs - newest.firstHeardUs());
+    }
+
+    /** Whether one has come since then. */
+    boolean cameSince(long sinceUs) {
+        return lastUs >= sinceUs;
     }
 
     /** True if the device is waiting to hear this. */

@@ -51,7 +51,7 @@ final class UplinkItems {
                 peer.owesGroups = false;
                 peer.knowsGroups = true;
             } else if (item instanceof Uplink.Spending spending) {
-                peer.tell(peer.item().setSpending(MessageTranslator.spending(spending)));
+                peer.tell(peer.item().setSpending(MessageTranslator.spending(spending, peer.radioVersion())));
             }
         }
         if (!peer.hearsCalls()) {

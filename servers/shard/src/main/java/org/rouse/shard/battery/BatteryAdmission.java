@@ -24,7 +24,8 @@ import org.rouse.shard.proto.Finding;
  * <pre>
  * attempts that fail        open their rule's {@link Breaker}
  * rules on readings         are slowed, as the device's level nears two days
- * events and commands       end with "budget", as it nears three
+ * commands                  are spaced out and end with "budget" in between, as it nears three
+ * small rules on events     are never held back, and do not raise the level
  * </pre>
  *
  * <p>An urgent attempt after a quiet minute always goes, and what others have spent does not stop its repeats. A new leader
@@ -33,6 +34,9 @@ import org.rouse.shard.proto.Finding;
 public final class BatteryAdmission {
     private static final long OVERSPENDS_FOR_US = 3_600_000_000L;
     private static final long LOG_EVERY_US = 1_000_000;
+
+    /** The cluster version from which the log holds what a device has spent outside its ration. */
+    private static final int UNRATIONED_VERSION = 6;
 
     /**
      * What becomes of an attempt.
@@ -89,8 +93,10 @@ public final class BatteryAdmission {
         unlogged.clear();
     }
 
-    public void heard(DeviceSpec device, Spending spending) {
-        open(device).heard(spending);
+    public void heard(DeviceSpec device, Spending spending, int clusterVersion) {
+        DeviceBudget budget = open(device);
+        budget.heard(spending, !spending.getGoesBeyond() || clusterVersion < UNRATIONED_VERSION);
+        noteNews(device, budget);
         long nowUs = steadyUs.getAsLong();
         overspending.compute(
                 device.getName(),

@@ -15,6 +15,8 @@ import org.rouse.tuples.BatteryBudget;
  * <p>An open breaker lets a round through when the last is paid for, and sooner if a probe finds that the culprit has recovered.
  * Such early rounds draw on the device's reserve, and beyond that run one round ahead of their payments. So an hour's waste is
  * at most the reserve, the hour's drain and two rounds, whatever the probes say.
+ *
+ * <p>Rounds that a slow log or another machine held up say nothing of the rule, so the first after its recovery waits for no payment.
  */
 final class Breaker {
     /** Below this waste no breaker of the device is open. */
@@ -36,8 +38,12 @@ final class Breaker {
     /** Failures say nothing of a try that has this many times as long as any of them had. */
     private static final double MORE_TIME = 1.5;
 
+    /** A machine may ail again just as a round goes, but one that does so every time is not believed. */
+    private static final int MOST_MENDED_IN_VAIN = 2;
+
     private boolean halfOpen;
     private int failures;
+    private int mendedInVain;
     private long countedUs = Long.MIN_VALUE / 2;
     private long failedUs;
     private long mostTimeUs;
@@ -90,22 +96,26 @@ final class Breaker {
     }
 
     /** Comes before the price is added to the waste. Overlapping firings that fail together count as one round. */
-    void failed(long nowUs, double price, long timeUs, double waste) {
+    void failed(long nowUs, double price, Spender spender, double waste) {
         if (nowUs - countedUs >= DeviceBudget.TOGETHER_US) {
             double owed = arrears + lastPrice - (nowUs - failedUs) / US_TO_DRAIN_A_DAY;
             arrears = failures >= OPENS_AFTER && waste > RESERVE ? Math.max(0, Math.min(owed, lastPrice)) : 0;
             lastPrice = 0;
             countedUs = nowUs;
             failures++;
+            mendedInVain += spender.mended() ? 1 : 0;
         }
         lastPrice += price;
         failedUs = nowUs;
-        mostTimeUs = Math.max(mostTimeUs, timeUs);
+        mostTimeUs = Math.max(mostTimeUs, spender.timeUs());
     }
 
     /** How long until it lets a round through. {@code sharers} is how many rules' rounds the device's drain has to pay for. */
     long waitUs(long nowUs, Spender spender, Finding finding, double waste, int sharers) {
         boolean ailing = finding == Finding.AILING;
+        if (spender.mended() && mendedInVain < MOST_MENDED_IN_VAIN) {
+            return 0;
+        }
         if (!isOpen(waste) || (!ailing && (failures < OPENS_AFTER || spender.timeUs() > MORE_TIME * mostTimeUs))) {
             return 0;
         }

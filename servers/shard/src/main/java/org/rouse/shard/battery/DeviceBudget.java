@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Figures;
 import org.rouse.messages.proto.Spending;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.battery.Spender.Kind;
 import org.rouse.shard.proto.Booked;
 import org.rouse.shard.proto.Finding;
 import org.rouse.tuples.BatteryBudget;
@@ -17,17 +18,12 @@ import org.rouse.tuples.BatteryBudget;
 /**
  * What one device has spent, and on whom. Amounts are in days of its allowance, and times are on the steady clock.
  *
- * <p>The device reports its level. It cannot tell a read that committed from one that did not, so failed rounds are priced here.
+ * <p>The device reports its level, which a {@link Ration} keeps. It cannot tell a read that committed from one that did not, so failed rounds are priced here.
  * Each cause has a {@link Breaker}.
  */
 final class DeviceBudget {
     private static final double DAY_US = 86_400e6;
     private static final long QUIET_US = 60_000_000;
-
-    /** The pause after a firing doubles with each such rise of the level, which so settles wherever parts cost more. */
-    private static final double DOUBLES_EVERY = 0.02;
-    /** At this level the pause is what usual parts can keep up for ever. */
-    private static final double SUSTAINED = BatteryBudget.SLOWEST - 4 * DOUBLES_EVERY;
 
     /** A part over a poor path costs up to this many usual ones. */
     private static final double DEAREST_PART = 4;
@@ -42,12 +38,6 @@ final class DeviceBudget {
 
     /** Parts that were under way together, and fail this soon after the first of them, have shared their frames. */
     static final long TOGETHER_US = 100_000;
-
-    /** No exchange with a device costs it less. */
-    private static final double LEAST_PART_UC = Figures.PART_UC / 4;
-
-    /** Whoever has spent it, rules on readings are at their slowest before commands are refused. */
-    private static final double MOST_EXCUSED = BatteryBudget.SPENT - BatteryBudget.SLOWEST - 5 * DOUBLES_EVERY;
 
     /** Less waste than this, such as one brief failure, is not worth a fact. */
     private static final double LEAST_LOGGED_WASTE = 0.002;
@@ -84,16 +74,11 @@ final class DeviceBudget {
     private final Map<Integer, Cause> causes = new LinkedHashMap<>(4);
 
     private double dayUc;
-    private double level;
+    private Ration ration = new Ration();
 
     /** The most that urgent rules on readings can have added to the level since it reached that at which rules are slowed. */
     private double urgentShare;
 
-    /** The least that events and clients' commands have added to the level. Rules on readings are not slowed for that. */
-    private double commands;
-
-    private long commandUs = LONG_AGO;
-    private double loggedCommands;
     private boolean hasUnloggedWaste;
 
     /** Readers that share a kept vote ask for no part, and only the meter shows what its renewals cost. */
@@ -107,51 +92,47 @@ final class DeviceBudget {
     private long paidUpUs = LONG_AGO;
 
     private long urgentPaidUpUs = LONG_AGO;
+    private long commandsPaidUpUs = LONG_AGO;
 
     /** Lets the level and the waste fall up to now. A plan that gives no allowance sets no limit. */
     DeviceBudget at(long nowUs, double allowanceUa) {
         double days = (nowUs - settledUs) / DAY_US;
         settledUs = nowUs;
         dayUc = allowanceUa > 0 ? allowanceUa * DAY_US / 1e6 : Double.POSITIVE_INFINITY;
-        level = Math.max(0, level - BatteryBudget.FALL * days);
+        ration.fall(BatteryBudget.FALL * days);
         urgentShare = Math.max(0, urgentShare - BatteryBudget.FALL * days);
-        commands = Math.max(0, commands - BatteryBudget.FALL * days);
         waste = Math.max(0, waste - 24 * BatteryBudget.WASTE_AN_HOUR * days);
         return this;
     }
 
-    void heard(Spending spending) {
-        double before = level;
-        level = Math.min(Integer.toUnsignedLong(spending.getLevel()) / 1000.0, BatteryBudget.MUTE);
-        roseSinceACommit |= level > before;
-        commands = Math.min(commands, level);
+    /** {@code rationsAll} says that the device or the log cannot yet set any spending apart. */
+    void heard(Spending spending, boolean rationsAll) {
+        roseSinceACommit |= ration.heard(Integer.toUnsignedLong(spending.getLevel()) / 1000.0, rationsAll);
     }
 
     /** Goes on from what an earlier leader has logged. */
     static DeviceBudget of(Booked booked, long nowUs) {
-        DeviceBudget ration = new DeviceBudget();
+        DeviceBudget budget = new DeviceBudget();
         long aheadUs = Math.max(0, booked.getSteadyUs() - nowUs);
-        ration.settledUs = booked.getSteadyUs() - aheadUs;
-        ration.waste = booked.getWaste();
-        ration.commands = booked.getCommands();
-        ration.loggedCommands = booked.getCommands();
+        budget.settledUs = booked.getSteadyUs() - aheadUs;
+        budget.waste = booked.getWaste();
+        budget.ration = Ration.of(booked);
         for (Booked.Failing failing : booked.getFailingList()) {
             Cause cause = new Cause(failing.getUrgent());
             cause.breaker = Breaker.of(failing, aheadUs);
             cause.wantedUs = failing.getFailedSteadyUs() - aheadUs;
-            ration.causes.put(failing.getCause(), cause);
+            budget.causes.put(failing.getCause(), cause);
         }
-        return ration;
+        return budget;
     }
 
     /** Whether the next leader would go wrong without a new {@link #book}. */
     boolean hasNews() {
-        return hasUnloggedWaste || commands - loggedCommands >= DOUBLES_EVERY / 2;
+        return hasUnloggedWaste || ration.hasNews();
     }
 
     Booked.Builder book() {
         hasUnloggedWaste = false;
-        loggedCommands = commands;
         List<Booked.Failing> failing = new ArrayList<>();
         causes.forEach((key, cause) -> {
             if (cause.breaker.hasFailed()) {
@@ -162,16 +143,15 @@ final class DeviceBudget {
                         .build());
             }
         });
-        return Booked.newBuilder()
+        return ration.book()
                 .setSteadyUs(settledUs)
                 .setWaste(waste)
-                .setCommands(commands)
                 .addAllFailing(failing.subList(Math.max(0, failing.size() - MOST_LOGGED_CAUSES), failing.size()));
     }
 
     /** The device will not take another part. */
     void spent() {
-        level = Math.max(level, BatteryBudget.RESERVE_SPENT + DOUBLES_EVERY / 4);
+        ration.spent();
     }
 
     /** What a part costs a device that holds it for so long, with no other. */
@@ -188,7 +168,8 @@ final class DeviceBudget {
         double partUc = together ? AWAKE_UC_A_MS * awakeTime.awakeMs(ownUs / 1000.0) : partUc(ownUs, awakeTime);
         double cost = (earlierUc + partUc) / dayUc;
         Cause cause = reached(spender);
-        cause.breaker.failed(settledUs, cost, spender.timeUs(), waste);
+        ration.served(spender.kind());
+        cause.breaker.failed(settledUs, cost, spender, waste);
         cause.underWay.merge(txn, cost, Double::sum);
         if (cause.underWay.size() > MOST_UNDER_WAY) {
             cause.underWay.remove(cause.underWay.keySet().iterator().next());
@@ -217,40 +198,47 @@ final class DeviceBudget {
         cause.turnUs = NO_TURN;
         boolean cost = paid || roseSinceACommit;
         roseSinceACommit = false;
-        if (cost && spender.onReadings()) {
-            paidUpUs = Math.max(paidUpUs, settledUs) + pauseUs(levelForReadings());
-            if (spender.urgent() && level >= BatteryBudget.SLOWED) {
+        Kind kind = ration.countsAs(spender.kind());
+        if (cost) {
+            ration.served(kind);
+        }
+        double level = ration.levelFor(kind);
+        if (cost && kind.isOnReadings()) {
+            paidUpUs = Math.max(paidUpUs, settledUs) + pauseUs(level);
+            if (spender.urgent() && ration.level() >= BatteryBudget.SLOWED) {
                 urgentShare = Math.min(urgentShare + DEAREST_PART * Figures.PART_UC / dayUc, 1);
                 urgentPaidUpUs = Math.max(urgentPaidUpUs, settledUs)
-                        + pauseUs(Math.min(levelForReadings(), BatteryBudget.SLOWED + urgentShare));
+                        + pauseUs(Math.min(level, BatteryBudget.SLOWED + urgentShare));
             }
-        } else if (paid && level > 0 && settledUs - commandUs >= TOGETHER_US) {
-            commandUs = settledUs;
-            commands += LEAST_PART_UC / dayUc;
+        } else if (paid && kind == Kind.COMMANDS) {
+            commandsPaidUpUs = Math.max(commandsPaidUpUs, settledUs + pauseUs(level));
         }
     }
 
     /** {@code txn} is null for a rule's attempt that has yet to begin, and that will wait for as long as it is told. */
     BatteryAdmission.Ruling rule(Spender spender, @Nullable TxnId txn) {
         Cause cause = causes.get(spender.cause());
+        Kind kind = ration.countsAs(spender.kind());
         boolean goesOn = cause != null && txn != null && cause.underWay.containsKey(txn);
-        if (goesOn || goesAtOnce(spender, cause)) {
+        if (kind == Kind.EVENTS || goesOn || goesAtOnce(spender, cause) || (cause != null && cause.owed)) {
             return BatteryAdmission.Ruling.GO;
         }
-        boolean owed = cause != null && cause.owed;
-        long turnUs =
-                cause != null && cause.turnUs != NO_TURN ? cause.turnUs : spender.urgent() ? urgentPaidUpUs : paidUpUs;
-        long slowedUs =
-                spender.onReadings() && levelForReadings() >= BatteryBudget.SLOWED && !owed ? turnUs - settledUs : 0;
-        double limit = spender.urgent() ? BatteryBudget.RESERVE_SPENT : BatteryBudget.SPENT;
-        long spentUs = owed ? 0 : (long) ((level - limit) / BatteryBudget.FALL * DAY_US);
+        long turnUs;
+        if (!kind.isOnReadings()) {
+            turnUs = spender.urgent() ? LONG_AGO : commandsPaidUpUs;
+        } else if (cause != null && cause.turnUs != NO_TURN) {
+            turnUs = cause.turnUs;
+        } else {
+            turnUs = spender.urgent() ? urgentPaidUpUs : paidUpUs;
+        }
+        long slowedUs = ration.levelFor(kind) >= BatteryBudget.SLOWED ? turnUs - settledUs : 0;
+        long spentUs = spender.urgent() ? usToFall(ration.level() - BatteryBudget.RESERVE_SPENT) : 0;
         long waitUs = Math.max(spentUs, slowedUs);
         if (waitUs <= 0) {
             return BatteryAdmission.Ruling.GO;
         }
-        Cause held = wanted(spender);
-        held.turnUs = spender.onReadings() ? turnUs : NO_TURN;
-        return new BatteryAdmission.Ruling(waitUs, spentUs > 0 && !spender.onReadings());
+        wanted(spender).turnUs = kind.isOnReadings() ? turnUs : NO_TURN;
+        return new BatteryAdmission.Ruling(waitUs, !kind.isOnReadings());
     }
 
     /** An urgent cause starts afresh after a quiet minute. */
@@ -273,15 +261,11 @@ final class DeviceBudget {
     }
 
     boolean isIdle() {
-        return level == 0 && waste == 0 && commands == 0;
+        return ration.isEmpty() && waste == 0;
     }
 
     private boolean goesAtOnce(Spender spender, @Nullable Cause cause) {
         return spender.urgent() && (cause == null || settledUs - cause.wantedUs >= QUIET_US);
-    }
-
-    private double levelForReadings() {
-        return level - Math.min(commands, MOST_EXCUSED);
     }
 
     /** Causes whose breakers are open take turns while they are wanted, and leave what may be wasted to the urgent ones. */
@@ -299,12 +283,11 @@ final class DeviceBudget {
     }
 
     private long pauseUs(double atLevel) {
-        if (atLevel < BatteryBudget.SLOWED) {
-            return 0;
-        }
-        double sustainedUs = Figures.PART_UC / dayUc / BatteryBudget.FALL * DAY_US;
-        return (long) (sustainedUs
-                * StrictMath.pow(2, (Math.min(atLevel, BatteryBudget.SLOWEST) - SUSTAINED) / DOUBLES_EVERY));
+        return usToFall(Ration.pauseUc(atLevel) / dayUc);
+    }
+
+    private static long usToFall(double days) {
+        return (long) (days / BatteryBudget.FALL * DAY_US);
     }
 
     private Cause reached(Spender spender) {

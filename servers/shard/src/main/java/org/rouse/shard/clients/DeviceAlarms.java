@@ -28,12 +28,18 @@ import org.rouse.shard.proto.CellOutage;
 import org.rouse.shard.proto.FormerGateway;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Served;
+import org.rouse.shard.state.AlarmPolicies;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.SafetyNeeds;
 
 /** The alarms about cells, devices, and the safety rules that need them. Trouble with a whole cell is one alarm. */
 final class DeviceAlarms {
+    /** With fewer days left, {@code battery} is high. It stays so up to the second figure, since the drain varies. */
+    private static final int SHORT_DAYS = 90;
+
+    private static final int AMPLE_DAYS = 120;
+
     private static final int FEWEST_SILENT_FOR_A_CELL = 5;
 
     private final LeaderContext context;
@@ -136,6 +142,10 @@ final class DeviceAlarms {
     private Alarm overspending(String name, BatteryAdmission.Overspending spending) {
         DeviceSpec device = requireNonNull(context.plan().devices().get(name));
         double times = spending.percent() / 100.0;
+        double daysLeft = Batteries.daysLeft(context, device, times * device.getAllowanceUa());
+        boolean wasShort = context.state().conditions().all().stream()
+                .anyMatch(open -> open.getSubject().equals(name) && AlarmPolicies.isOfAShortBattery(open));
+        boolean isShort = daysLeft < (wasShort ? AMPLE_DAYS : SHORT_DAYS);
         String text = String.format(
                 Locale.ROOT,
                 "it spends %.1f times its allowance, most of it on %s; at that rate a 2,400 mAh battery lasts %.1f years instead of %.1f",
@@ -143,7 +153,14 @@ final class DeviceAlarms {
                 Batteries.row(context, device).getDrainedBy(),
                 Figures.batteryYears(times * device.getAllowanceUa()),
                 Figures.batteryYears(device.getAllowanceUa()));
-        return alarm("battery", name, text, spending.sinceUs());
+        return alarm(
+                        "battery",
+                        name,
+                        isShort ? text + ", and has about " + 10 * Math.round(daysLeft / 10) + " days left" : text,
+                        spending.sinceUs())
+                .toBuilder()
+                .setDetail(isShort ? AlarmPolicies.SHORT_BATTERY : "over its allowance")
+                .build();
     }
 
     private String override(String device) {

@@ -61,7 +61,7 @@ final class EventOrder {
         }
     }
 
-    private boolean mayBeADevice(String bag) {
+    boolean mayBeADevice(String bag) {
         return context.plan().owns(bag)
                 ? context.plan().devices().containsKey(bag)
                 : !Names.isBuiltIn(bag) && !trigger.firings.home.names().sites().isStoreBag(bag);

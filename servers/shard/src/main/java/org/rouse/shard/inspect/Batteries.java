@@ -27,6 +27,19 @@ public final class Batteries {
         return !WiredSpecs.isWired(device) && device.getAllowanceUa() < Limits.MAINS_ALLOWANCE_UA;
     }
 
+    /** How long the battery lasts from now at this extra drain. It is taken to have spent its allowance since it was fitted, or else to be new. */
+    public static double daysLeft(LeaderContext context, DeviceSpec device, double extraUa) {
+        long today = context.loop().wallUs() / 1_000_000 / DAY_S;
+        double usedDays =
+                fitted(device).map(day -> Math.max(0, today - day.toEpochDay())).orElse(0L);
+        double left = Math.max(0, 1 - usedDays / (365.25 * Figures.batteryYears(device.getAllowanceUa())));
+        return left * 365.25 * Figures.batteryYears(extraUa);
+    }
+
+    private static Optional<LocalDate> fitted(DeviceSpec device) {
+        return BatteryLabel.in(device.getLabelsMap()).flatMap(BatteryLabel::date);
+    }
+
     public static BatteryRow row(LeaderContext context, DeviceSpec device) {
         DeviceUsage usage = context.trace().usage(device.getName());
         long countedS = context.trace().countedUs() / 1_000_000;
@@ -37,7 +50,7 @@ public final class Batteries {
         double estimatedUa = allUc / Math.max(countedS, SHORTEST_AVERAGE_S);
         double lastingUa = Math.max(device.getAllowanceUa(), countedS < DAY_S ? 0 : estimatedUa);
         long lifeDays = (long) (365.25 * Figures.batteryYears(lastingUa));
-        Optional<LocalDate> fitted = BatteryLabel.in(device.getLabelsMap()).flatMap(BatteryLabel::date);
+        Optional<LocalDate> fitted = fitted(device);
         return BatteryRow.newBuilder()
                 .setFitted(fitted.map(LocalDate::toString).orElse(""))
                 .setDue(fitted.map(day -> day.plusDays(lifeDays).toString()).orElse(""))

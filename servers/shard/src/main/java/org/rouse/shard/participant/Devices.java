@@ -199,7 +199,7 @@ public final class Devices implements Cells.Listener {
                                     device,
                                     filter.sound(device.getName(), item.getSample(), context.clusterVersion()),
                                     item.getSample().getSkipped()));
-                case SPENDING -> context.batteryAdmission().heard(device, item.getSpending());
+                case SPENDING -> context.batteryAdmission().heard(device, item.getSpending(), context.clusterVersion());
                 case OVER -> {
                     if (item.getOver() >= state.nextNumber()) {
                         voteCounter.showsMoreThanTheLog(device);

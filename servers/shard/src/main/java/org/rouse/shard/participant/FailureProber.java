@@ -65,9 +65,13 @@ final class FailureProber {
             long signUs = suspect.probe(branch);
             if (context.steadyUs() - signUs >= suspect.calmUs(failure.misled)) {
                 finding = signUs >= failure.beganUs ? Finding.RECOVERED : finding;
+                answer.setMended(answer.getMended() || (suspect.isAMachine() && signUs >= failure.beganUs));
             } else if (suspect.stops(branch)) {
                 finding = Finding.AILING;
-                answer.setReason(suspect.reason).setBag(suspect.bag).setDetail(suspect.why);
+                answer.setReason(suspect.reason)
+                        .setBag(suspect.bag)
+                        .setDetail(suspect.why)
+                        .setJudgedByTime(suspect.isJudgedByTime());
                 break;
             }
         }

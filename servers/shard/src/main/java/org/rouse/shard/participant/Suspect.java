@@ -40,6 +40,16 @@ abstract class Suspect {
         return FIRST_CALM_US;
     }
 
+    /** Whether it is a log, shard, gateway or channel, whose trouble a round does not bring on itself. */
+    boolean isAMachine() {
+        return bag.isEmpty();
+    }
+
+    /** Whether it is blamed only for how long a round or a ping took, which a slow machine may have caused. */
+    boolean isJudgedByTime() {
+        return false;
+    }
+
     /** Whether the branch waits while the signs last. Their end is news in any case. */
     boolean stops(Branch branch) {
         return true;

@@ -24,6 +24,9 @@ final class Suspects {
     /** A round waits for the log two or three times, and a sensor's vote lasts two seconds. */
     private static final long SLOW_LOG_US = 400_000;
 
+    /** A log this slow draws rounds out, and is mended once it is three times as quick. */
+    private static final long DRAWS_OUT_US = 100_000;
+
     private static final long RIVAL_CALM_US = 500_000;
 
     private final LeaderContext context;
@@ -39,27 +42,30 @@ final class Suspects {
     /** Machines come first, since they cost no battery to probe. {@code earlier} are those of the rule's failure before. */
     List<Suspect> of(Branch branch, List<Suspect> earlier) {
         List<Suspect> all = new ArrayList<>();
-        all.add(new Load("the log is slow", () -> logUs() >= SLOW_LOG_US, any -> false));
+        long slowUs = logUs() < DRAWS_OUT_US ? SLOW_LOG_US : Math.min(SLOW_LOG_US, logUs() / 3);
+        all.add(new Load("the log is slow", () -> logUs() >= slowUs, any -> false));
         all.add(new Load(
                 "the shard of " + context.building() + " is short of processor time",
                 () -> cells.intake().isLimited() || context.leaderLag().worstUs() - 2 * logUs() >= LATE_US,
                 Suspects::canWaitForRoom));
-        branch.claims.values().stream()
+        List<String> involved = branch.claims.values().stream()
                 .map(claim -> claim.device)
                 .filter(Objects::nonNull)
                 .map(DeviceSpec::getCell)
                 .distinct()
-                .forEach(cell -> {
-                    all.add(new Gateway(cell));
-                    all.add(new Load(
-                            "the gateway of " + cell + " is short of processor time",
-                            () -> cells.strain(cell) > 0,
-                            Suspects::canWaitForRoom));
-                });
+                .toList();
+        for (String cell : involved) {
+            all.add(new Gateway(cell));
+            all.add(new Load(
+                    "the gateway of " + cell + " is short of processor time",
+                    () -> cells.strain(cell) > 0,
+                    Suspects::canWaitForRoom));
+        }
         Suspect named = named(branch, earlier);
         if (named instanceof Device late) {
-            String cell = late.device.getCell();
-            all.add(new Load("the cell is too busy for votes", () -> cells.isCrowded(cell), Suspects::canWaitForRoom));
+            all.add(new Crowding(List.of(late.device.getCell()), branch, Suspects::canWaitForRoom));
+        } else if (named instanceof Restless && !isWide(branch)) {
+            all.add(new Crowding(involved, branch, any -> false));
         }
         if (named != null) {
             all.add(named);
@@ -69,6 +75,10 @@ final class Suspects {
 
     private long logUs() {
         return context.log().commitUs().orElse(0);
+    }
+
+    private static boolean isWide(Branch branch) {
+        return branch.request.getWidth() >= WideRounds.FEWEST_DEVICES;
     }
 
     private static boolean canWaitForRoom(Branch branch) {
@@ -113,7 +123,7 @@ final class Suspects {
     }
 
     /** A measure of load that the leader has at hand. */
-    private final class Load extends Suspect {
+    private class Load extends Suspect {
         private final BooleanSupplier isHigh;
         private final Predicate<Branch> stops;
 
@@ -133,6 +143,21 @@ final class Suspects {
         @Override
         boolean stops(Branch branch) {
             return stops.test(branch);
+        }
+    }
+
+    /** Cells that are too busy for votes. A wide round makes them so by itself. */
+    private final class Crowding extends Load {
+        private final boolean isOwn;
+
+        Crowding(List<String> crowded, Branch branch, Predicate<Branch> stops) {
+            super("the cell is too busy for votes", () -> crowded.stream().anyMatch(cells::isCrowded), stops);
+            isOwn = isWide(branch);
+        }
+
+        @Override
+        boolean isAMachine() {
+            return !isOwn;
         }
     }
 
@@ -163,6 +188,11 @@ final class Suspects {
             super(Reason.UNREACHABLE, part.device.getName(), "the device does not answer in time");
             device = part.device;
             doubted = !tooWide && failedUs - part.askedUs >= Pings.PROMPT_US;
+        }
+
+        @Override
+        boolean isJudgedByTime() {
+            return doubted;
         }
 
         @Override
@@ -219,6 +249,11 @@ final class Suspects {
             wanted = List.copyOf(claim.effects);
             pins = claim.pins();
             signUs = context.steadyUs();
+        }
+
+        @Override
+        boolean isJudgedByTime() {
+            return true;
         }
 
         /** A sensor that saves on its reports is silent for seconds, however restless it is. */

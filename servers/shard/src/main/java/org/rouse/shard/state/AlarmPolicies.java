@@ -13,6 +13,9 @@ import org.rouse.rules.Severity;
 
 /** How the site wants each alarm handled. It is worked out from the plan in force, so an edit also applies to the alarms that are open. */
 public final class AlarmPolicies {
+    /** The detail of a {@code battery} alarm whose device will soon be flat. It is an alarm of its own, so it calls people anew. */
+    public static final String SHORT_BATTERY = "running out";
+
     private static final String USUAL_ROUTE = "default";
 
     private AlarmPolicies() {}
@@ -50,9 +53,13 @@ public final class AlarmPolicies {
 
     /** The {@code blocked} that lesser rules share is a condition, and has its cause as its detail. */
     private static Severity usual(Alarm alarm) {
-        return alarm.getKind().equals(RaisedAlarms.BLOCKED) && alarm.hasDetail()
+        return (alarm.getKind().equals(RaisedAlarms.BLOCKED) && alarm.hasDetail()) || isOfAShortBattery(alarm)
                 ? Severity.HIGH
                 : Severity.usual(alarm.getKind());
+    }
+
+    public static boolean isOfAShortBattery(Alarm alarm) {
+        return alarm.getKind().equals("battery") && alarm.getDetail().equals(SHORT_BATTERY);
     }
 
     public static List<String> routes(BuildingPlan plan) {

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.battery.Spender.Kind;
 import org.rouse.shard.proto.Finding;
 
 /** Plays a rule whose rounds all fail against one device, second by second, and judges by the promises alone. */
@@ -21,7 +22,7 @@ class BreakerTest {
         for (int seed = 0; seed < 200; seed++) {
             Random random = new Random(seed);
             ration = new DeviceBudget();
-            Spender rule = new Spender(1, false, seed % 2 == 0, 5 * SECOND_US);
+            Spender rule = new Spender(1, Kind.COMMANDS, seed % 2 == 0, 5 * SECOND_US, false);
             long tookUs = random.nextLong(5 * SECOND_US);
             int findings = 1 + random.nextInt(3);
             ArrayDeque<Integer> lastHour = new ArrayDeque<>();
@@ -45,7 +46,7 @@ class BreakerTest {
 
     @Test
     void aRuleIsTriedAsSoonAsItsCulpritRecoversHoweverLongThatAiled() {
-        Spender rule = new Spender(1, false, false, 5 * SECOND_US);
+        Spender rule = new Spender(1, Kind.COMMANDS, false, 5 * SECOND_US, false);
         for (int seed = 0; seed < 200; seed++) {
             Random random = new Random(seed);
             ration = new DeviceBudget();
@@ -58,6 +59,19 @@ class BreakerTest {
                     .as("seed %d", seed)
                     .isTrue();
         }
+    }
+
+    @Test
+    void aMachineThatAlwaysSeemsMendedBuysOnlyTwoRounds() {
+        int[] rounds = new int[2];
+        for (int mended = 0; mended < 2; mended++) {
+            ration = new DeviceBudget();
+            for (int second = 0; second < 300; second += 5) {
+                Spender rule = new Spender(1, Kind.READINGS, false, 5 * SECOND_US, mended == 1 && second > 60);
+                rounds[mended] += fails(rule, second, Finding.AILING, 5 * SECOND_US) ? 1 : 0;
+            }
+        }
+        assertThat(rounds[1]).isEqualTo(rounds[0] + 2);
     }
 
     /** False if the breaker lets no round through. */

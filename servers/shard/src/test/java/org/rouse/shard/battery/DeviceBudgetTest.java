@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.rouse.messages.proto.Spending;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.battery.Spender.Kind;
 import org.rouse.shard.proto.Finding;
 
 class DeviceBudgetTest {
     private static final long SECOND_US = 1_000_000;
-    private static final Spender RULE = new Spender(-1, true, false, 5 * SECOND_US);
-    private static final Spender SAFETY = new Spender(-2, true, true, 5 * SECOND_US);
+    private static final Spender RULE = new Spender(-1, Kind.READINGS, false, 5 * SECOND_US, false);
+    private static final Spender SAFETY = new Spender(-2, Kind.READINGS, true, 5 * SECOND_US, false);
 
     private final DeviceBudget ration = new DeviceBudget();
     private long nowUs;
@@ -19,7 +20,7 @@ class DeviceBudgetTest {
     @Test
     void aRuleWaitsOnlyForItsOwnWasteOnceTheOthersHaveStopped() {
         for (int client = 0; client < 50; client++) {
-            fail(new Spender(client, false, false, 5 * SECOND_US), 1_000);
+            fail(new Spender(client, Kind.COMMANDS, false, 5 * SECOND_US, false), 1_000);
         }
         for (int attempt = 0; attempt < 3; attempt++) {
             fail(RULE, 50);
@@ -31,7 +32,7 @@ class DeviceBudgetTest {
     void eachLongerDeadlineIsWorthOneTry() {
         int tries = 0;
         for (long timeUs = 10_000; timeUs < 25 * SECOND_US; timeUs += 10_000) {
-            Spender client = new Spender(1, false, false, timeUs);
+            Spender client = new Spender(1, Kind.COMMANDS, false, timeUs, false);
             if (blindWaitUs(client) == 0) {
                 fail(client, 5_000);
                 tries++;
@@ -45,7 +46,7 @@ class DeviceBudgetTest {
         double wasted = 0;
         while (nowUs < 3_600 * SECOND_US) {
             for (int cause = 0; cause < 3; cause++) {
-                Spender spender = new Spender(cause, false, cause == 0, 5 * SECOND_US);
+                Spender spender = new Spender(cause, Kind.COMMANDS, cause == 0, 5 * SECOND_US, false);
                 pass(1_000);
                 wasted += blindWaitUs(spender) == 0 ? fail(spender, 1_000) : 0;
             }
@@ -70,7 +71,7 @@ class DeviceBudgetTest {
     @Test
     void aRuleThatAlwaysFailsJustAfterAnotherIsPacedToo() {
         for (int attempt = 0; attempt < 50; attempt++) {
-            fail(new Spender(attempt, false, false, 5 * SECOND_US), 5_000);
+            fail(new Spender(attempt, Kind.COMMANDS, false, 5 * SECOND_US, false), 5_000);
             pass(50);
             ration.failed(RULE, next(), 50_000, AwakeTime.USUAL, 0);
         }
@@ -80,7 +81,7 @@ class DeviceBudgetTest {
     @Test
     void aFailingRuleWhosePartsOverlapAnothersIsPaced() {
         for (int attempt = 0; attempt < 50; attempt++) {
-            fail(new Spender(attempt, false, false, 5 * SECOND_US), 5_000);
+            fail(new Spender(attempt, Kind.COMMANDS, false, 5 * SECOND_US, false), 5_000);
             pass(50);
             ration.failed(RULE, next(), 60_000, AwakeTime.USUAL, 0);
         }
@@ -105,7 +106,7 @@ class DeviceBudgetTest {
     @Test
     void aSafetyRuleIsSlowedOnlyByItsOwnFirings() {
         pass(1_000);
-        ration.heard(Spending.newBuilder().setLevel(2_650).build());
+        ration.heard(Spending.newBuilder().setLevel(2_650).build(), false);
         ration.committed(RULE, next(), true);
         for (int firing = 0; firing < 5; firing++) {
             assertThat(ration.rule(SAFETY, null).waitUs()).isZero();

@@ -2,6 +2,7 @@ package org.rouse.simulation.soak;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.rouse.gateway.Protocol;
@@ -45,17 +46,18 @@ record Trial(
         SiteFiles files = randomSite.files(rules);
         Site site = SiteLoader.load(files);
         int spanMs = dice.pick(List.of(3_000, 6_000, 12_000));
-        List<Stimulus> stimuli = SoakTraffic.stimuli(dice.split(), randomSite, spanMs);
+        BadDay badDay = new BadDay(seed, spanMs);
+        List<Stimulus> stimuli = badDay.addedTo(SoakTraffic.stimuli(dice.split(), randomSite, spanMs), randomSite);
         List<Request> requests = new ArrayList<>(SoakTraffic.requests(dice.split(), randomSite, spanMs));
 
         int replicas = dice.chance(0.3) ? 5 : 3;
         int coordinators = replicas + (dice.chance(0.15) ? 1 : 0);
         Victims victims = Victims.draw(dice, coordinators, replicas);
         Moments moments = new Moments(dice.split(), stimuli, spanMs);
-        List<Fault> faults = new FaultPlan(randomSite, site.rules(), moments, victims).draw();
+        List<Fault> faults = badDay.addedToFaults(new FaultPlan(randomSite, site.rules(), moments, victims).draw());
         ExtraFaults mischief = new ExtraFaults(dice.split(), randomSite, rules, moments, victims);
         OperatorActions operatorActions = new OperatorActions(dice.split(), moments, victims);
-        Duration healed = moments.lastEnd();
+        Duration healed = Collections.max(List.of(moments.lastEnd(), badDay.end()));
         requests.addAll(Recovery.probes(site, healed, calm));
         Settings settings = Settings.of(seed, Duration.ofMillis(dice.between(0, spanMs / 2)), healed.plus(calm))
                 .withCluster(coordinators, replicas)

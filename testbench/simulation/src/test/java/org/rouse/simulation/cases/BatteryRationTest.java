@@ -80,19 +80,16 @@ class BatteryRationTest {
     }
 
     @Test
-    void aDoorIsServedUpToNearlyThreeDaysAndAManualCommandEvenThen() {
-        stage.allowanceUa(6_000)
-                .device("a/reader", "event", "")
-                .allowanceUa(1)
-                .actuators("a/latch")
-                .rules(DOOR);
-        LongStream.rangeClosed(1, 2_400).forEach(id -> stage.sample(id * 250, "a/reader", id, ""));
-        stage.request(590_000, "ordinary", Priority.NORMAL, "put a/latch (\"v\", 0)");
-        stage.request(595_000, "by-hand", Priority.MANUAL, "put a/latch (\"v\", 0)");
+    void clientsAreServedUpToNearlyThreeDaysAndAManualCommandEvenThen() {
+        stage.allowanceUa(1).actuators("a/latch");
+        for (long atMs = 250; atMs < 600_000; atMs += 250) {
+            stage.request(atMs, "k" + atMs, Priority.NORMAL, "put a/latch (\"v\", 1)");
+        }
+        stage.request(595_100, "by-hand", Priority.MANUAL, "put a/latch (\"v\", 0)");
         Played played = stage.play(600);
 
         assertThat(spentDays(played, "a/latch")).isBetween(2.5, 3.0);
-        assertThat(played.result("ordinary").reason()).isEqualTo("budget");
+        assertThat(played.result("k590000").reason()).isEqualTo("budget");
         assertThat(played.result("by-hand").committed()).isTrue();
     }
 

@@ -15,7 +15,7 @@ import org.rouse.rules.Priority;
 class PacingLimitsTest {
     private static final String BOTH = "put a/latch (\"v\", 1)\nput a/far (\"v\", 1)";
 
-    private static final long CLIENTS_END_MS = 235_000;
+    private static final long CLIENTS_END_MS = 255_000;
 
     private final Stage stage;
 

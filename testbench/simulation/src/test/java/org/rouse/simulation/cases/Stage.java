@@ -256,6 +256,14 @@ final class Stage {
                         .toList());
     }
 
+    CompletableFuture<List<String>> severitiesAt(long atMs, String kind) {
+        return ask(atMs, "a", ShardRequest.newBuilder().setStatus(true))
+                .thenApply(reply -> reply.getStatus().getAlarmsList().stream()
+                        .filter(alarm -> alarm.getKind().equals(kind))
+                        .map(alarm -> alarm.getSubject() + " " + alarm.getSeverity())
+                        .toList());
+    }
+
     /** How many holds a read of this device of the building a lists. */
     CompletableFuture<Integer> holdsAt(long atMs, String device) {
         return ask(

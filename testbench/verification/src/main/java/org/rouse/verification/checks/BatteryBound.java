@@ -1,14 +1,19 @@
 package org.rouse.verification.checks;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.rouse.record.Attempt;
 import org.rouse.record.Energy;
 import org.rouse.record.RecordedOp;
+import org.rouse.rules.Line;
+import org.rouse.rules.Rule;
 import org.rouse.site.Point;
 import org.rouse.site.SiteDevice;
 import org.rouse.verification.history.Commit;
@@ -25,6 +30,8 @@ import org.rouse.verification.history.Times;
  * none of its parts committed          a quarter in an hour
  * only those of rules on readings      two in an hour, and that quarter
  * any                                  three in an hour, and seven in a day
+ * a small rule's on conditions         four times those
+ * a small rule's on events             no limit
  * </pre>
  *
  * Beyond the quarter, a commit accounts for no more than being awake from its beginning until it was acknowledged.
@@ -47,33 +54,45 @@ final class BatteryBound {
 
     private static final double USUAL_DAY_UC = SiteDevice.DEFAULT_ALLOWANCE_UA * 86_400;
 
+    /** A rule on fewer devices is small. */
+    private static final int WIDE = 16;
+
+    private static final int FOR_CONDITIONS = 4;
+
     private final DeviceHistory device;
+    private final Map<String, String> rulesByTxn;
     private final List<Long> commitsUs;
     private final List<Long> commandsUs;
+    private final List<Long> conditionsUs;
+    private final List<Long> eventsUs;
 
-    private BatteryBound(History history, DeviceHistory device) {
+    private BatteryBound(History history, DeviceHistory device, Map<String, String> rulesByTxn) {
+        this.rulesByTxn = rulesByTxn;
         this.device = device;
-        commitsUs = device.parts().stream()
-                .map(part -> part.commit().decidedUs())
-                .sorted()
-                .toList();
-        commandsUs = device.parts().stream()
-                .map(CommittedPart::commit)
-                .filter(commit -> !isOnReadings(history, commit))
-                .map(Commit::decidedUs)
-                .sorted()
-                .toList();
+        commitsUs = times(any -> true);
+        commandsUs = times(commit -> !isOnReadings(history, commit));
+        eventsUs = times(commit -> isOfASmallRule(history, commit, when -> takesFromADevice(history, when)));
+        conditionsUs = times(commit -> isOfASmallRule(history, commit, when -> when.stream()
+                .allMatch(line -> line.variables().isEmpty())));
     }
 
     static void check(History history, Findings findings) {
         Map<String, List<Energy>> meters = new LinkedHashMap<>();
         history.record().energy().forEach(line -> meters.computeIfAbsent(line.device(), name -> new ArrayList<>())
                 .add(line));
+        Map<String, String> rulesByTxn = new HashMap<>();
+        for (Commit commit : history.commits()) {
+            Attempt.Stage follows = commit.attempt().follows();
+            String rule = follows == null ? commit.attempt().rule() : rulesByTxn.get(follows.txn());
+            if (rule != null) {
+                rulesByTxn.put(commit.attempt().txn(), rule);
+            }
+        }
         meters.forEach((name, lines) -> {
             DeviceHistory device = history.device(name);
             Energy last = lines.get(lines.size() - 1);
             if (device != null && last.extraUc() > last.allowanceUcADay() / 4) {
-                new BatteryBound(history, device).check(lines, findings);
+                new BatteryBound(history, device, rulesByTxn).check(lines, findings);
             }
         });
     }
@@ -100,6 +119,34 @@ final class BatteryBound {
             readsASensor |= device != null && device.role(op.tuple()) == Point.Role.SENSOR;
         }
         return commit.attempt().rule() != null && commit.attempt().follows() == null && readsASensor;
+    }
+
+    /** Whether the commit is a firing, or a later stage, of a small rule whose {@code when} is like this. */
+    private boolean isOfASmallRule(History history, Commit commit, Predicate<List<Line>> when) {
+        Rule rule = history.rule(rulesByTxn.get(commit.attempt().txn()));
+        return rule != null
+                && when.test(rule.when())
+                && commit.ops().stream()
+                                .map(RecordedOp::bag)
+                                .filter(bag -> history.device(bag) != null)
+                                .distinct()
+                                .count()
+                        < WIDE;
+    }
+
+    private static boolean takesFromADevice(History history, List<Line> when) {
+        return when.stream()
+                .anyMatch(line ->
+                        line instanceof Line.Seek seek && seek.is(Line.Verb.GET) && history.device(seek.bag()) != null);
+    }
+
+    private List<Long> times(Predicate<Commit> wanted) {
+        return device.parts().stream()
+                .map(CommittedPart::commit)
+                .filter(wanted)
+                .map(Commit::decidedUs)
+                .sorted()
+                .toList();
     }
 
     private void check(List<Energy> lines, Findings findings) {
@@ -145,8 +192,11 @@ final class BatteryBound {
         double mostUc = !occurs(commitsUs, sinceUs, untilUs)
                 ? wasteUc
                 : occurs(commandsUs, sinceUs, untilUs) ? allUc : 2 * hours * dayUc + wasteUc;
+        double tableUc = occurs(eventsUs, sinceUs, untilUs)
+                ? Double.POSITIVE_INFINITY
+                : Math.min(mostUc, allUc) * (occurs(conditionsUs, sinceUs, untilUs) ? FOR_CONDITIONS : 1);
         // The level is in flash, so a wipe starts it afresh.
-        return (1 + device.wipes().size()) * Math.min(Math.min(mostUc, allUc), wasteUc + workUc(sinceUs, untilUs));
+        return (1 + device.wipes().size()) * Math.min(tableUc, wasteUc + workUc(sinceUs, untilUs));
     }
 
     /** One without a wake-up receiver is also kept attentive for a minute. */
