@@ -33,6 +33,9 @@ final class FiringBackoff {
     private @Nullable String blamed;
     private boolean standsAside;
     private int failures;
+    /** Counted apart, so that attempts which only waited out a trouble do not lengthen the pause after a real round. */
+    private int failuresOnTheRadio;
+
     private long startedUs = Long.MIN_VALUE / 2;
 
     FiringBackoff(LeaderContext context, RandomGenerator random, Priority priority, Runnable onResume) {
@@ -58,11 +61,12 @@ final class FiringBackoff {
 
     void committed() {
         failures = 0;
+        failuresOnTheRadio = 0;
     }
 
     /** The releases of a {@code wide} rule fill the channel for a while, and would make its next round late too. */
     void aborted(Decision decision, boolean reachedDevices, boolean wide) {
-        long doubledUs = FIRST_PAUSE_US << Math.min(failures++, 20);
+        long doubledUs = FIRST_PAUSE_US << Math.min(reachedDevices ? failuresOnTheRadio++ : failures++, 20);
         long tookUs = context.steadyUs() - startedUs;
         if (pause != null) {
             return;
@@ -99,6 +103,7 @@ final class FiringBackoff {
     /** The failures so far were those of another match, such as an event that has expired. */
     void forgetFailures() {
         failures = 0;
+        failuresOnTheRadio = 0;
         endPause();
     }
 
