@@ -117,7 +117,7 @@ final class ScopeFilter {
             shown.setKey(masked(decision.getKey()));
         }
         if (!decision.getBag().isEmpty() && !isReadable(decision.getBag())) {
-            shown.clearBag().clearLatchedBy().setDetail("the cause is out of scope");
+            shown.clearBag().clearLatchedBy().clearInterlock().setDetail("the cause is out of scope");
         } else if (namesOutside(decision.getDetail())) {
             // The sentence may go on to give the value of what it names.
             String detail = masked(decision.getDetail());

@@ -6,6 +6,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.leading.Quarantine;
 import org.rouse.shard.proto.Begun;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
@@ -35,7 +36,7 @@ record LeaderError(Alarm alarm, @Nullable Decided client, TxnId spareId, long st
                 .setSteadyUs(steadyUs)
                 .setWallUs(wallUs)
                 .setUncommitted(UNKNOWN_ENTRIES)
-                .addFacts(Fact.newBuilder().setRaised(alarm.toBuilder().setSinceUs(wallUs)));
+                .addFacts(Quarantine.raised(alarm, wallUs, committedState.clusterVersion()));
         if (client != null && committedState.keys().find(client.getDecision().getKey()) == null) {
             entry.addFacts(Fact.newBuilder().setDecided(aborted(client, committedState, wallUs)));
         }

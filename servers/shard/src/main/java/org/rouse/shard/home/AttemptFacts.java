@@ -94,6 +94,7 @@ final class AttemptFacts {
                         .setReason(refused ? why.getReason() : REFUSALS.getOrDefault(why.getReason(), why.getReason()))
                         .setBag(blamed(why))
                         .setDetail(why.getDetail())
+                        .setInterlock(context.clusterVersion() >= 6 ? why.getInterlock() : "")
                         .addAllLatchedBy(
                                 context.clusterVersion() >= Resets.CLUSTER_VERSION
                                         ? why.getLatchedByList()

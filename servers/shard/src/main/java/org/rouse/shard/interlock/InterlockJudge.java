@@ -19,6 +19,7 @@ import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Interlock;
 import org.rouse.rules.Names;
 import org.rouse.rules.RuleText;
+import org.rouse.shard.state.OldRecords;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.PriorityLayers;
 import org.rouse.tuples.Condition;
@@ -35,7 +36,6 @@ import org.rouse.tuples.Value;
  * <p>While the interlock is broken, an unsafe value passes if it improves on all that the output would otherwise have in its time.
  */
 public final class InterlockJudge {
-    private static final String OPENING = "the interlock ";
 
     private final Interlock interlock;
     private final Map<List<String>, PlayedOutput> outputs = new LinkedHashMap<>();
@@ -87,10 +87,9 @@ public final class InterlockJudge {
 
     /** The name may be a template's. */
     public static boolean wasRefusedBy(String interlock, Decision decision) {
-        return decision.getDetail().startsWith(OPENING)
-                && Names.standsFor(
-                        interlock,
-                        decision.getDetail().substring(OPENING.length()).split(" ", 2)[0]);
+        return decision.getInterlock().isEmpty()
+                ? OldRecords.wasRefusedBy(interlock, decision)
+                : Names.standsFor(interlock, decision.getInterlock());
     }
 
     private @Nullable Refusal play(List<Op> stage, Collection<List<Op>> later) {
@@ -142,8 +141,8 @@ public final class InterlockJudge {
     /** All the transaction's ops have been played. */
     private Refusal refusal(Move move, List<PlayedOutput.Risk> others) {
         String line = "'" + RuleText.print(List.of(Ops.line(move.op))).strip() + "'";
-        String words =
-                OPENING + interlock.name() + " forbids " + move.output.device + " at " + move.output.tuple(move.value);
+        String words = "the interlock " + interlock.name() + " forbids " + move.output.device + " at "
+                + move.output.tuple(move.value);
         if (others.isEmpty()) {
             return new Refusal(move.output.device, move.output.device, words, false);
         }

@@ -59,8 +59,7 @@ public final class DutyGuard {
         Alarm first = Quarantine.alarm(context.building(), duty.what(), cause);
         return context.quarantine().isOpen(first)
                 ? Quarantine.alarm(
-                        context.building(),
-                        again(duty).what(),
+                        again(duty),
                         cause,
                         ". It is left out" + (duty.vital() ? ", and no transaction starts," : "")
                                 + " until it works. It is tried about once a minute, and when this is acknowledged")
@@ -75,7 +74,7 @@ public final class DutyGuard {
     }
 
     private ErrorSource.Input again(ErrorSource.Duty duty) {
-        return new ErrorSource.Input(context.building(), duty.what() + " has again");
+        return new ErrorSource.Input("duty/" + duty.what(), context.building(), duty.what() + " has again");
     }
 
     private static long restUs(List<Alarm> repeats) {

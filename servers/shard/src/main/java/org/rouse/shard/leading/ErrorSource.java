@@ -9,27 +9,27 @@ import org.rouse.shard.proto.Decided;
 /** What a leader was working on when it met an internal error. */
 public sealed interface ErrorSource {
     static Input rule(String name, long textHash) {
-        return new Input(name, "the rule (text %016x)".formatted(textHash));
+        return new Input("rule/" + textHash, name, "the rule (text %016x)".formatted(textHash));
     }
 
     static Input site(long version) {
-        return new Input("site", "version " + version + " of the site");
+        return new Input("site/" + version, "site", "version " + version + " of the site");
     }
 
     static Input stagesOf(TxnId txn) {
-        return new Input(Protos.text(txn), "the then of " + Protos.text(txn));
+        return new Input("stages/" + Protos.text(txn), Protos.text(txn), "the then of " + Protos.text(txn));
     }
 
     static Input derived(String bag) {
-        return new Input(bag, "the working out of " + bag);
+        return new Input("derived/" + bag, bag, "the working out of " + bag);
     }
 
     static Input holdsOn(String device) {
-        return new Input(device, "the end of a hold on " + device);
+        return new Input("holds/" + device, device, "the end of a hold on " + device);
     }
 
-    /** Something that would come again to the next leader. {@code what} tells it from all others. */
-    record Input(String subject, String what) implements ErrorSource {}
+    /** Something that would come again to the next leader. {@code key} tells it from all others, and {@code what} is for people. */
+    record Input(String key, String subject, String what) implements ErrorSource {}
 
     /** Work that no request or rule has asked for. It is {@code vital} if answers could be wrong without it, and not only late. */
     record Duty(String what, boolean vital) implements ErrorSource {}
@@ -39,6 +39,7 @@ public sealed interface ErrorSource {
         /** The same under any key. */
         public Input lines() {
             return new Input(
+                    "lines/" + cause.getLinesHash(),
                     cause.getDecision().getKey(),
                     "a client's transaction (lines %016x)".formatted(cause.getLinesHash()));
         }

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.OldRecords;
 import org.rouse.shard.state.RaisedAlarms;
 
 /**
@@ -13,7 +14,6 @@ import org.rouse.shard.state.RaisedAlarms;
  * nothing is set aside unseen, and acknowledging the alarm is what has it tried again.
  */
 public final class Quarantine {
-    private static final String MET = " met an internal error";
 
     private final LeaderContext context;
     private List<Alarm> errors = List.of();
@@ -34,15 +34,12 @@ public final class Quarantine {
 
     public static Alarm alarm(ErrorSource.Input input, String cause) {
         return alarm(
-                input.subject(),
-                input.what(),
-                cause,
-                ". It is set aside until this is acknowledged. Keep the coordinators' logs for a report");
+                input, cause, ". It is set aside until this is acknowledged. Keep the coordinators' logs for a report");
     }
 
     /** For an error that sets nothing aside. */
     public static Alarm alarm(String subject, String what, String cause) {
-        return alarm(subject, what, cause, ". Keep the coordinators' logs for a report");
+        return alarm(new ErrorSource.Input("", subject, what), cause, ". Keep the coordinators' logs for a report");
     }
 
     /** The alarm that sets the input aside, if one of these does. */
@@ -67,10 +64,13 @@ public final class Quarantine {
     }
 
     public void raise(Alarm alarm) {
-        context.log()
-                .record(Fact.newBuilder()
-                        .setRaised(alarm.toBuilder().setSinceUs(context.loop().wallUs())));
+        context.log().record(raised(alarm, context.loop().wallUs(), context.clusterVersion()));
         followAlarms();
+    }
+
+    public static Fact.Builder raised(Alarm alarm, long wallUs, int clusterVersion) {
+        Alarm.Builder dated = alarm.toBuilder().setSinceUs(wallUs);
+        return Fact.newBuilder().setRaised(clusterVersion >= 6 ? dated : dated.clearSetsAside());
     }
 
     /** True if anything has been set aside or let go since the last call. */
@@ -83,14 +83,18 @@ public final class Quarantine {
     }
 
     private static boolean names(Alarm alarm, ErrorSource.Input input) {
-        return alarm.getKind().equals(RaisedAlarms.ERROR) && alarm.getText().startsWith(input.what() + MET);
+        return alarm.getKind().equals(RaisedAlarms.ERROR)
+                && (alarm.hasSetsAside()
+                        ? alarm.getSetsAside().equals(input.key())
+                        : OldRecords.setsAside(input.what(), alarm));
     }
 
-    static Alarm alarm(String subject, String what, String cause, String advice) {
+    static Alarm alarm(ErrorSource.Input input, String cause, String advice) {
         return Alarm.newBuilder()
                 .setKind(RaisedAlarms.ERROR)
-                .setSubject(subject)
-                .setText(what + MET + " (" + cause + ")" + advice)
+                .setSubject(input.subject())
+                .setSetsAside(input.key())
+                .setText(input.what() + " met an internal error (" + cause + ")" + advice)
                 .build();
     }
 }

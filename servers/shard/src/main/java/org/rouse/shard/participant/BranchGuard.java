@@ -133,7 +133,11 @@ final class BranchGuard {
             context.log()
                     .record(Fact.newBuilder().setPrepared(promise.toBuilder().setOvertaken(true)));
         }
-        unsafe.forEach((device, interlock) -> stopSoon(branch, branch.lost(device, overtakenWords(interlock))));
+        unsafe.forEach((device, interlock) -> stopSoon(
+                branch,
+                branch.lost(device, overtakenWords(interlock)).toBuilder()
+                        .setInterlock(interlock)
+                        .build()));
     }
 
     private Map<String, String> overtaken(Branch branch) {

@@ -45,7 +45,8 @@ public final class StandingCommands {
 
     /** Whether the put is a command that stays until the next one. */
     public static boolean lasts(Plan plan, Effect.Put put) {
-        return plan.lasts(put.bag(), put.entry().tuple().get(0));
+        Tuple command = put.entry().tuple();
+        return command.size() > 0 && plan.lasts(put.bag(), command.get(0));
     }
 
     /** Whether the put is a lasting command that its output has in these bags. */

@@ -392,6 +392,9 @@ public final class RaisedAlarms {
                         .setText(cause.getText())
                         .setSinceUs(given.getSinceUs())
                         .setUnacknowledgedUs(cause.getUnacknowledgedUs());
+        if (cause.hasSetsAside()) {
+            alarm.setSetsAside(cause.getSetsAside());
+        }
         if (cause.hasWording()) {
             alarm.setWording(cause.getWording());
         }

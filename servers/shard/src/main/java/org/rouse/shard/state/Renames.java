@@ -66,7 +66,8 @@ final class Renames {
             bags.put(to, state.shardBags.bags.remove(from));
             left.pending.clear();
             left.expiries.clear();
-            left.changeOutputs(LoggedOutput::withoutHolds);
+            left.changeOutputs(
+                    output -> state.factVersion >= 6 ? LoggedOutput.plain(output.point()) : output.withoutHolds());
         });
         devices.forEach((name, device) -> device.changeOutputs(output -> output.onDevice(name)));
         state.devices.putAll(devices);

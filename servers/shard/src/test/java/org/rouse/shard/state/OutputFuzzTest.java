@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.rouse.messages.Protos;
@@ -91,6 +92,22 @@ class OutputFuzzTest {
             }
         }
         assertThat(answers).contains("Allow", "Wait");
+    }
+
+    @Test
+    void aNewDeviceTakesNoLatchFromTheOneThatHadItsName() {
+        install();
+        claimed = work(txn(), "speed", new Command(Verb.PUT, 0, 0, "", Urgency.SAFETY, "smoke"), false);
+        decide();
+        device = "a/blower";
+        install();
+        BuildingPlan.Builder plan = state.plan.source().toBuilder().setVersion(++counter);
+        plan.addDevices(
+                plan.getDevices(0).toBuilder().setName("a/fan").setHardwareId(8).setAddress(2));
+        apply(Fact.newBuilder().setInstalled(plan));
+
+        assertThat(outputs().get("a/blower", "speed").latches()).hasSize(1);
+        assertThat(outputs().get("a/fan", "speed").latches()).isEmpty();
     }
 
     private void act() throws InvalidProtocolBufferException {
