@@ -6,6 +6,10 @@
 
 **Cause.** Devices that were not compared may differ from the store, so [neither may move first](bug-unguarded-resume.md). Nothing compares them once the building has resumed.
 
-**Open.** A waiting device would have to be compared when it asks to join. Until then, give one of them a value that is safe in all its interlocks.
+**Passed over.** Trusting the store after a pause with no restore. The log cannot tell a drill from a pause that follows a lost disk while the gateway is down.
+Asking a device when it asks to join does not work either: by then it has dropped its memory.
 
-**Test.** `InterlockEditsTest.devicesWithCrossedInterlocksThatWereUnheardInAPauseJoinOnTheirReturn`, an expected failure.
+**Fix.** `LateComparisons`. The roster keeps such a device in its former incarnation, so it is not told to join. When it is heard, it is asked the questions of `compare`.
+One that agrees joins at once, and the others follow. One that differs waits as before. Nothing new is logged, so a new leader simply asks again.
+
+**Tests.** `InterlockEditsTest`, with the devices jammed, and with their gateway down and a new leader. `WiredInterlockTest` has the same for Modbus.

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
@@ -234,7 +233,6 @@ class InterlockEditsTest {
     }
 
     @Test
-    @KnownBug(name = "crossed-interlocks-refuse-safety", failsWith = "the alarms of devices that nothing has moved")
     void devicesWithCrossedInterlocksThatWereUnheardInAPauseJoinOnTheirReturn() throws IOException {
         Workshop shop = withCrossedInterlocks();
         List<String> devices = List.of("b1/fan", "b1/lamp");
@@ -247,6 +245,20 @@ class InterlockEditsTest {
         assertThat(shop.alarms("b1"))
                 .as("the alarms of devices that nothing has moved")
                 .doesNotContain("waiting");
+        shop.commit(LIGHT + "; then; " + RUN);
+    }
+
+    @Test
+    void devicesWithCrossedInterlocksAreComparedByWhicheverLeaderFirstHearsThem() throws IOException {
+        Workshop shop = withCrossedInterlocks();
+        shop.campus.fault(FaultLine.Target.GATEWAY, "b1/gw", Action.KILL, true);
+        shop.await(shop.repairs().pause(List.of("b1"), "ann", "a drill"));
+        shop.resume();
+        shop.restartLeaderOf("b1");
+        shop.campus.fault(FaultLine.Target.GATEWAY, "b1/gw", Action.KILL, false);
+        shop.pass(90);
+
+        assertThat(shop.alarms("b1")).doesNotContain("waiting");
         shop.commit(LIGHT + "; then; " + RUN);
     }
 

@@ -3,6 +3,7 @@ package org.rouse.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -10,12 +11,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.hardware.MemoryFlash;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.record.FaultLine;
+import org.rouse.scenario.Fault.Action;
 import org.rouse.site.SiteFiles;
 
 /** A pump and its valve on Modbus, under an interlock. Both show restarts and local control. */
@@ -114,6 +118,29 @@ class WiredInterlockTest {
         valve.registers.put(COMMAND, 100);
         site.pass(5);
         assertThat(pump.holding(1)).isEqualTo(80);
+    }
+
+    @Test
+    void equipmentWithCrossedInterlocksThatWasUnheardInAPauseJoinsOnItsReturn() {
+        put("b1/valve", 0);
+        Map<String, String> files = new HashMap<>(FILES.files());
+        files.put("rules/b.rules", "never idle; b1/pump (\"percent\", 0); b1/valve (\"percent\", 50); end");
+        site.await(site.campus.apply(SiteFiles.of(files)));
+        site.pass(5);
+        List<String> gateways = List.of("b1/east", "b1/west");
+        gateways.forEach(gateway -> site.campus.fault(FaultLine.Target.GATEWAY, gateway, Action.KILL, true));
+        RecoveryOrders orders = new RecoveryOrders(site.node());
+        site.await(orders.pause(List.of("b1"), "ann", "a drill"));
+        site.await(orders.compare(List.of("b1"), false))
+                .forEach((building, found) ->
+                        site.await(orders.resume(building, found.getPause().getEpoch(), "ann")));
+        site.pass(20);
+        gateways.forEach(gateway -> site.campus.fault(FaultLine.Target.GATEWAY, gateway, Action.KILL, false));
+        site.pass(60);
+
+        assertThat(alarms()).doesNotContain("waiting");
+        assertThat(put("b1/valve", 100)).isEqualTo(Outcome.COMMITTED);
+        assertThat(put("b1/pump", 80)).isEqualTo(Outcome.COMMITTED);
     }
 
     private static void restart(FakeDrive drive) {

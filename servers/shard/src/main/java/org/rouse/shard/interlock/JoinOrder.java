@@ -62,7 +62,8 @@ public final class JoinOrder {
         return awaitedBy(device, commands).isEmpty() && !wouldBreak(device, commands);
     }
 
-    private boolean waitsForItself(String device) {
+    /** Whether it waits for a device that waits for it, however indirectly. */
+    public boolean waitsForItself(String device) {
         ArrayDeque<String> open = new ArrayDeque<>(awaitedBy(device));
         Set<String> reached = new HashSet<>(open);
         while (!open.isEmpty()) {

@@ -1,6 +1,7 @@
 package org.rouse.shard.recovery;
 
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -81,11 +82,12 @@ final class DeviceComparison {
         }
     }
 
-    DeviceComparison(LeaderContext context, Cells cells, Predicate<DeviceSpec> hasOpenParts) {
+    DeviceComparison(
+            LeaderContext context, Cells cells, Collection<DeviceSpec> devices, Predicate<DeviceSpec> hasOpenParts) {
         this.hasOpenParts = hasOpenParts;
         this.context = context;
         this.cells = cells;
-        for (DeviceSpec device : context.plan().devices().values()) {
+        for (DeviceSpec device : devices) {
             ArrayDeque<Question> questions = questions(device);
             if (!context.state().device(device.getName()).fits()) {
                 findings.add(Finding.newBuilder()
@@ -111,6 +113,14 @@ final class DeviceComparison {
 
     void writeTo(Mended.Builder answer) {
         answer.setAgreeing(agreeing).setWaiting(waiting).addAllFindings(findings);
+    }
+
+    boolean isOver() {
+        return waiting == 0;
+    }
+
+    boolean heardAll() {
+        return findings.stream().noneMatch(finding -> finding.getKind() == Finding.Kind.UNHEARD);
     }
 
     /** The roster's floor is above the question under way, so it needs a new number. */

@@ -44,6 +44,7 @@ public final class RecoveryHandler implements Cells.Listener {
     private final BiConsumer<DeviceSpec, GatewayItem> onUnlogged;
     private final @Nullable Pause pause;
     private final StorePages pages;
+    private final LateComparisons late;
     private List<DeviceSpec> toJoin = new ArrayList<>();
     private @Nullable DeviceComparison comparison;
     private long soughtUs = Long.MIN_VALUE / 2;
@@ -60,6 +61,7 @@ public final class RecoveryHandler implements Cells.Listener {
         this.serving = serving;
         pause = context.state().epoch().pause();
         this.pages = pages;
+        late = new LateComparisons(context, cells, this::hasOpenParts);
     }
 
     public void followPlan() {
@@ -73,6 +75,7 @@ public final class RecoveryHandler implements Cells.Listener {
             context.ticker().within(soughtUs + SEEK_EVERY_US - context.steadyUs());
         }
         pages.tick();
+        late.tick();
         if (comparison != null) {
             comparison.tick();
         } else if (pause == null && context.steadyUs() - soughtUs >= SEEK_EVERY_US) {
@@ -147,7 +150,7 @@ public final class RecoveryHandler implements Cells.Listener {
 
     @Override
     public Member member(DeviceSpec device) {
-        return serving.member(device);
+        return late.member(device, serving.member(device));
     }
 
     @Override
@@ -169,6 +172,9 @@ public final class RecoveryHandler implements Cells.Listener {
             if (!item.hasOver()) {
                 heardInPause(device, item);
             }
+            return;
+        }
+        if (late.heard(device, item)) {
             return;
         }
         DeviceState state = context.state().device(device.getName());
@@ -211,7 +217,8 @@ public final class RecoveryHandler implements Cells.Listener {
     private void compare(boolean afresh, Mended.Builder answer) {
         if (pause != null) {
             if (afresh || comparison == null) {
-                comparison = new DeviceComparison(context, cells, this::hasOpenParts);
+                comparison = new DeviceComparison(
+                        context, cells, context.plan().devices().values(), this::hasOpenParts);
             }
             comparison.writeTo(answer);
         }

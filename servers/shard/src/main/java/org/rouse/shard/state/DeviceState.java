@@ -271,6 +271,11 @@ public final class DeviceState {
         return marked && !mustJoin;
     }
 
+    /** The same for the incarnation before a fence. */
+    public boolean wasMarked() {
+        return marked;
+    }
+
     public long nonce() {
         return nonce;
     }
