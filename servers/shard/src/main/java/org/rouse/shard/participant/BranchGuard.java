@@ -213,11 +213,7 @@ final class BranchGuard {
 
     private static Commands commands(Branch branch, List<Effect> step) {
         List<Effect> bound = new ArrayList<>();
-        for (BagClaim claim : branch.claims.values()) {
-            if (!claim.reader) {
-                bound.addAll(claim.effects);
-            }
-        }
+        branch.claims.values().forEach(claim -> bound.addAll(claim.effects));
         bound.addAll(branch.standing);
         Advance request = branch.request;
         return new Commands(

@@ -431,6 +431,22 @@ class HeldOutputTest {
         assertThat(stage.play(30).moves("a/damper")).doesNotContain(1_600L);
     }
 
+    @Test
+    void aSafetyPutEndsAHoldOnADeviceWhoseSensorItHasRead() {
+        Played played = new Stage(folder)
+                .actuators("a/fan")
+                .withSensor("a/fan", "hot")
+                .rules(lines("rule cool; priority safety; when; rd a/fan ('hot', 1); do; put a/fan ('v', 80); end"))
+                .request(500, "quiet", MANUAL, lines("hold a/fan ('v', 10)"))
+                .sample(3_000, "a/fan", "hot", 1)
+                .play(10);
+
+        assertThat(played.moves("a/fan")).containsExactly(10L, 80L);
+        assertThat(played.commits("cool").get(0).ops())
+                .extracting(RecordedOp::id)
+                .doesNotHaveDuplicates();
+    }
+
     /** The first stage's device hears of the commit some 20 s late. */
     private Stage delayed(String request, Priority priority) {
         long decidedMs = lab().request(2_000, "staged", priority, request)
