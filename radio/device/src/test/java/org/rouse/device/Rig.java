@@ -62,6 +62,7 @@ final class Rig {
     int epoch = 1;
     int incarnation;
     int frames;
+    long lowestCount = Long.MAX_VALUE;
     long newestCount;
     long newestCountUs;
 
@@ -87,6 +88,7 @@ final class Rig {
                 newestNumber = item instanceof Uplink.Vote vote ? vote.number() : newestNumber;
             }
             newestCount = received.count();
+            lowestCount = Math.min(lowestCount, newestCount);
             newestCountUs = board.nowUs;
             frames++;
         };

@@ -103,6 +103,10 @@ public final class DeviceRack {
         agenda.input(() -> device.fault(action, begins));
     }
 
+    public boolean isFlashBusy(String name) {
+        return named(name).isFlashBusy();
+    }
+
     /** How many devices have power and hold a lock. */
     public int locked() {
         return (int)

@@ -48,6 +48,11 @@ final class JournalBench implements BoardServices, BoardFlash {
         return bytesWritten;
     }
 
+    /** What is left of the page that was last written, after the start of that write. */
+    int roomInPage() {
+        return PAGE_BYTES - offset % PAGE_BYTES;
+    }
+
     int[] erases() {
         return erases.clone();
     }

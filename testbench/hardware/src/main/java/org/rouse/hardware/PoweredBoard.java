@@ -113,6 +113,10 @@ final class PoweredBoard implements Board {
         }
     }
 
+    boolean isFlashBusy() {
+        return flash.isBusy();
+    }
+
     /** Charges for the time since it was last called. */
     void account() {
         if (charging) {

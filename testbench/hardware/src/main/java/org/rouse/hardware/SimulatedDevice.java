@@ -227,6 +227,10 @@ final class SimulatedDevice implements Station {
         return board != null && log.isLocked();
     }
 
+    boolean isFlashBusy() {
+        return board != null && board.isFlashBusy();
+    }
+
     boolean isJammed() {
         return jams > 0;
     }

@@ -55,6 +55,10 @@ final class JournalModel {
         newestCount = other.newestCount;
     }
 
+    int bytes() {
+        return bytes(now.notes);
+    }
+
     boolean isConfirmed() {
         return unconfirmed == 0;
     }

@@ -232,6 +232,10 @@ public final class SimulatedCampus implements Cluster {
         recorder.write(new RecordLine.AddedRules(text));
     }
 
+    public boolean isFlashBusy(String device) {
+        return cellOf(device).devices().isFlashBusy(device);
+    }
+
     /** Begins or ends a fault, and puts it in the record. */
     public void strike(FaultLine.Target target, String name, Fault.Action action, boolean begins) {
         note(target, name, action.toString(), begins);

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -12,6 +13,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.rouse.gateway.Protocol;
 import org.rouse.gateway.scheduler.Tuning;
+import org.rouse.hardware.MemoryFlash;
+import org.rouse.hardware.UsedFlash;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.platform.VirtualClock;
@@ -48,7 +51,15 @@ public final class Simulation {
         this.scenario = scenario;
         this.clock = new VirtualClock(firstWallUs);
         this.campus = new SimulatedCampus(
-                clock, scenario, protocol, economy.logSizes(), recorder, this::lockChanged, this::decided);
+                clock,
+                scenario,
+                protocol,
+                economy.logSizes(),
+                recorder,
+                this::lockChanged,
+                this::decided,
+                Map.of(),
+                id -> economy.usedFlash() ? UsedFlash.of(scenario.settings().seed() ^ id) : new MemoryFlash());
         this.play = new Play(clock, scenario, campus, recorder, Play.Label.of("sim", protocol), progress);
         decisionsLeft = economy.hasty() ? MOST_HASTY_DECISIONS : Long.MAX_VALUE;
         if (economy.hasty()) {
@@ -62,8 +73,18 @@ public final class Simulation {
      *
      * @param logSizes small ones make it meet snapshots and new log segments
      * @param hasty see {@link Play#hasten}. Such a run is small, so its replicas are also compared whole.
+     * @param usedFlash makes devices meet checkpoints and erases
      */
-    public record Economy(LogSizes logSizes, boolean hasty) {}
+    public record Economy(LogSizes logSizes, boolean hasty, boolean usedFlash) {
+        public Economy(LogSizes logSizes, boolean hasty) {
+            this(logSizes, hasty, false);
+        }
+    }
+
+    /** As {@link #run(Scenario, Protocol, Consumer, Consumer)}, on devices whose flash has been used. */
+    public static RunRecord runOnUsedFlash(Scenario scenario, Consumer<SimulatedCampus> atZero) {
+        return run(scenario, Protocol.WAKE_AWARE, new Economy(LogSizes.DEFAULT, false, true), progress -> {}, atZero);
+    }
 
     /** Plays a scenario folder, with its own seed unless one is given, and writes the record and its report. */
     public static Report run(

@@ -2,7 +2,6 @@ package org.rouse.simulation.plant;
 
 import java.time.Duration;
 import java.util.List;
-import org.rouse.gateway.Protocol;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.record.RunRecord;
@@ -52,7 +51,7 @@ public final class PlantTrial {
     }
 
     public RunRecord play() {
-        return Simulation.run(scenario, Protocol.WAKE_AWARE, progress -> {}, campus -> {
+        return Simulation.runOnUsedFlash(scenario, campus -> {
             operator.begin(campus);
             SickNodes.begin(
                     campus, scenario.settings().seed(), PlantSite.GATEWAYS, List.of(1, 2, 3), PlantTraffic.SPAN_MS);

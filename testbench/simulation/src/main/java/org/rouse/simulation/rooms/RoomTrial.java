@@ -57,7 +57,7 @@ public final class RoomTrial {
     }
 
     public RunRecord play() {
-        return Simulation.run(scenario, Protocol.WAKE_AWARE, progress -> {}, operator::begin);
+        return Simulation.runOnUsedFlash(scenario, operator::begin);
     }
 
     /** With no credit for any report until the room has come to rest, so that newer readings replace those that wait. */

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.rouse.gateway.Protocol;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordFolder;
 import org.rouse.record.RunRecord;
@@ -63,7 +62,8 @@ public final class Soak {
             RoughTrial trial = RoughTrial.of(seed);
             Scenario scenario = trial.scenario();
             List<String> failures = new ArrayList<>();
-            RunRecord record = play(() -> scenario, () -> Simulation.run(scenario, Protocol.WAKE_AWARE), out, failures);
+            RunRecord record =
+                    play(() -> scenario, () -> Simulation.runOnUsedFlash(scenario, campus -> {}), out, failures);
             failures.addAll(trial.doubts(new History(scenario, record)));
             failures.replaceAll(failure -> failure + "\n    in " + trial);
             return verdict(seed, failures, record);
@@ -98,7 +98,8 @@ public final class Soak {
         return caught(seed, () -> {
             Scenario scenario = new SiteTrial(seed).scenario();
             List<String> failures = new ArrayList<>();
-            RunRecord record = play(() -> scenario, () -> Simulation.run(scenario, Protocol.WAKE_AWARE), out, failures);
+            RunRecord record =
+                    play(() -> scenario, () -> Simulation.runOnUsedFlash(scenario, campus -> {}), out, failures);
             failures.addAll(SiteTrial.doubts(new History(scenario, record)));
             return verdict(seed, failures, record);
         });

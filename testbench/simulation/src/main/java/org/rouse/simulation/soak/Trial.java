@@ -72,6 +72,7 @@ record Trial(
                 ((Consumer<SimulatedCampus>) mischief::begin)
                         .andThen(operatorActions::begin)
                         .andThen(new Starvation(seed, randomSite, victims, spanMs)::begin)
+                        .andThen(new Brownouts(seed, site, spanMs)::begin)
                         .andThen(campus ->
                                 SickNodes.begin(campus, seed, randomSite.gateways(), victims.stoppable(), spanMs))
                         .andThen(campus ->
@@ -88,7 +89,7 @@ record Trial(
         return Simulation.run(
                 drawn,
                 protocol,
-                new Simulation.Economy(logSizes, true),
+                new Simulation.Economy(logSizes, true, true),
                 progress -> {},
                 mischief.andThen(operator::begin));
     }
