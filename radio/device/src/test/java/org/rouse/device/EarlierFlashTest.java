@@ -30,12 +30,12 @@ class EarlierFlashTest {
             expected.load(text);
             flash = image.readAllBytes();
         }
-        Rig uncut = booted(flash);
+        Rig uncut = Rig.bootedOn(flash);
         uncut.board.runMs(700);
         assertKept(uncut, expected);
         for (int step = 0; step < uncut.board.writeSizes.size(); step++) {
             for (Cut cut : Cut.values()) {
-                Rig rig = booted(flash);
+                Rig rig = Rig.bootedOn(flash);
                 rig.board.planCut(step, cut);
                 rig.board.runMs(1_400);
                 assertThat(rig.board.cuts).isOne();
@@ -68,15 +68,6 @@ class EarlierFlashTest {
 
     private static long number(Properties expected, String key) {
         return Long.parseLong(expected.getProperty(key));
-    }
-
-    private static Rig booted(byte[] flash) {
-        Rig rig = new Rig();
-        System.arraycopy(flash, 0, rig.board.flash, 0, flash.length);
-        rig.incarnation = 1;
-        rig.forgetHistory();
-        rig.board.cutPower();
-        return rig;
     }
 
     private static Memory memoryOf(Rig rig) {

@@ -37,6 +37,7 @@ import org.rouse.wire.Uplink.Vote;
 class PowerCutTest {
 
     private static final int PARTS = 175;
+    private static final byte[] HALF_USED = halfUsedFlash();
 
     /** The parts are long, so that they take the journal through checkpoints and round the pages. */
     @ParameterizedTest
@@ -163,15 +164,20 @@ class PowerCutTest {
     }
 
     /** Its journal is nearly due for a checkpoint, and its last two pages have to be erased. */
-    private static Rig halfUsed() {
+    private static byte[] halfUsedFlash() {
         Rig rig = Rig.joined();
-        byte[] flash = rig.board.flash;
         for (int boot = 0; boot < 130; boot++) {
             rig.board.cutPower();
             rig.board.runMs(20);
             rig.logAll();
         }
-        Arrays.fill(flash, 6 * Board.PAGE_BYTES, flash.length, (byte) 0);
+        Arrays.fill(rig.board.flash, 6 * Board.PAGE_BYTES, Board.FLASH_BYTES, (byte) 0);
+        return rig.board.flash;
+    }
+
+    private static Rig halfUsed() {
+        Rig rig = Rig.joined();
+        System.arraycopy(HALF_USED, 0, rig.board.flash, 0, HALF_USED.length);
         rig.board.cutPower();
         rig.board.runMs(20);
         rig.logAll();

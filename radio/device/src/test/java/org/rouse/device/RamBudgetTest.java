@@ -100,13 +100,11 @@ class RamBudgetTest {
     }
 
     private static Rig withFlash(String name) throws IOException {
-        Rig rig = new Rig();
+        Rig rig;
         try (InputStream image = new GZIPInputStream(
                 requireNonNull(RamBudgetTest.class.getResourceAsStream("0.1.0/" + name + ".flash.gz")))) {
-            System.arraycopy(image.readAllBytes(), 0, rig.board.flash, 0, Board.FLASH_BYTES);
+            rig = Rig.bootedOn(image.readAllBytes());
         }
-        rig.incarnation = 1;
-        rig.board.cutPower();
         // It erases three pages, and writes all that it has in two of them.
         rig.board.runMs(500);
         return rig;

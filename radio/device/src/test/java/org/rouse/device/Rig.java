@@ -102,6 +102,16 @@ final class Rig {
         return rig;
     }
 
+    /** The flash is that of a rig in its first incarnation. */
+    static Rig bootedOn(byte[] flash) {
+        Rig rig = new Rig();
+        System.arraycopy(flash, 0, rig.board.flash, 0, flash.length);
+        rig.incarnation = 1;
+        rig.forgetHistory();
+        rig.board.cutPower();
+        return rig;
+    }
+
     static Op put(int point, long value) {
         return new Op.Put(point, Value.of(value));
     }

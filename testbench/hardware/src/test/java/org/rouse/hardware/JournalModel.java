@@ -1,7 +1,5 @@
 package org.rouse.hardware;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -68,10 +66,10 @@ final class JournalModel {
         now = new State(
                 memory.link().reservedCount(),
                 memory.bag().of(0).stream().map(StoredTuple::value).toList());
-        assertThat(possible.stream().map(State::count)).contains(now.count);
-        assertThat(possible.contains(now))
-                .as("the notes at count %d", now.count)
-                .isTrue();
+        if (!possible.contains(now)) {
+            throw new AssertionError("a boot found count " + now.count + " with " + now.notes.size()
+                    + " notes, which is none of the states from count " + possible.get(0).count + " on");
+        }
         unconfirmed = 0;
     }
 
@@ -121,8 +119,10 @@ final class JournalModel {
     }
 
     private static int bytes(List<Value> notes) {
-        return notes.stream()
-                .mapToInt(note -> ((Value.Text) note).text().length() + BESIDE_A_NOTE_BYTES)
-                .sum();
+        int bytes = 0;
+        for (Value note : notes) {
+            bytes += ((Value.Text) note).text().length() + BESIDE_A_NOTE_BYTES;
+        }
+        return bytes;
     }
 }

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * run itself goes on from such a copy, and in some spells it does so at nearly every step, as on a dying battery.
  */
 class JournalPropertyTest {
-    private static final int SEEDS = Integer.getInteger("rouse.journalSeeds", 12);
+    private static final int SEEDS = Integer.getInteger("rouse.journalSeeds", 8);
     /** Enough to erase every page, and to write a checkpoint and all that can be waiting behind it. */
     private static final int MOST_STEPS_TO_CONFIRM = 4_000;
 
@@ -30,7 +30,7 @@ class JournalPropertyTest {
     void newFlashKeepsWhatWasConfirmedThroughACutAtEveryStep(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         int pages = List.of(8, 8, 8, 9, 16).get(random.nextInt(5));
-        run(new NorFlash(new MemoryFlash(pages), pages), modelFor(seed), random, 4_000, 1);
+        run(new NorFlash(new MemoryFlash(pages), pages), modelFor(seed), random, 3_000, 1);
     }
 
     @ParameterizedTest

@@ -104,6 +104,18 @@ class ReportTest {
     }
 
     @Test
+    void flashLastsAsLongAsItsMostWornPage() {
+        Story uneven = new Story(Story.PURGE);
+        uneven.line(new Energy(us(205_000), FAN, 1000, 6000, 12_000, 4, 8, 8, 1500, 32_768, 5, 0));
+        Story even = new Story(Story.PURGE);
+        even.line(new Energy(us(205_000), FAN, 1000, 6000, 12_000, 4, 8, 8, 1500, 32_768, 1, 0));
+
+        assertThat(even.report().json().at("/flash_years/worst").asDouble()
+                        / uneven.report().json().at("/flash_years/worst").asDouble())
+                .isBetween(3.99, 4.01);
+    }
+
+    @Test
     void aCommitBeforeTheMetersStartedSharesNoneOfTheCharge() {
         Story early = new Story(Story.PURGE);
         early.purge(-800, early.ppm(-900, 1500)).commit();

@@ -41,6 +41,9 @@ final class PriorityArray {
     private static final long MARGIN_US = 250_000;
 
     private static final long WAKING_US = 2_000;
+    /** A boot writes its last record again, and then one of its own. So a new commit is at least the third write. */
+    private static final long TWO_WRITES_US = 2_000;
+
     private static final long DRIFT_ONE_IN = 10_000;
 
     /** How long the shard may take to end a long hold on a device that has lost count of its time. */
@@ -346,9 +349,9 @@ final class PriorityArray {
         return hold.isBrief() || hold.owner().isEmpty();
     }
 
-    /** A part that reached flash as the power went is logged as the device wakes again, before it could hear a frame. */
+    /** A part that reached flash as the power went is logged as the device wakes again, before it could save a new one. */
     private boolean outlivedABoot(Hold hold) {
-        return hold.appliedUs() <= bootedUs + WAKING_US + history.slackUs();
+        return hold.appliedUs() <= bootedUs + WAKING_US + TWO_WRITES_US + history.slackUs();
     }
 
     private static long slackUs(Hold hold) {
