@@ -81,7 +81,7 @@ Times are milliseconds from time 0. A tuple's `id` is its bag, `#` and a number.
 | `transactions.jsonl` | An attempt: `txn`, `rule` or `key`, `begun`, `decided`, `outcome`, `reason`, the `bag` to blame, and a commit's `ops` (`op`, `bag`, `tuple`, `id`, `pattern`, `number`; `priority`, `owner` and `lasts` of a hold, and `preempts` of a release that a `safety` `put` brought; `stage` after `then`). An attempt in doubt has `may_be_repeat` or `may_have_missed`, and `unheard`. A follow-up has `follows` and `stage` in place of `rule`. |
 | `answers.jsonl` | What a client saw: `key`, `sent`, `answered`, `outcome`, `reason`, `txn`. The outcome may also be `error` or `unanswered`. |
 | `bags.jsonl` | A bag at the end, from its shard or from the device's flash. |
-| `energy.csv` | `device,extra_awake_ms,extra_uc,allowance_uc_a_day,wake_calls,frames_sent,nv_writes,unavoidable_uc,nv_bytes,earlier_uc`. The last is what transactions had cost before time 0. |
+| `energy.csv` | `device,extra_awake_ms,extra_uc,allowance_uc_a_day,wake_calls,frames_sent,nv_writes,unavoidable_uc,nv_bytes,earlier_uc,nv_erases`. The last two are what transactions had cost before time 0, and the erases of the most worn page. |
 | `faults.jsonl` | A fault as it struck or `healed`, for each node or device that it hit. `rouse soak --rooms` adds a building's `pause`, and a rule's `edit` or `disable`. |
 | `extras.jsonl` | Earlier energy readings, each cell's wake calls a second and dearest start, timer lag, what the nodes used, clock uncertainty, disagreeing replicas, acknowledged alarms, stale votes, summaries of skipped readings, and when parts showed `applied` and samples became readable. |
 | `run.json` | The format's version, `mode`, `protocol`, `seed` and `end`. |
@@ -97,6 +97,7 @@ Times are milliseconds from time 0. A tuple's `id` is its bag, `#` and a number.
 | `hold`, `release`, `lapse`, `drop` | `txn`, `number`, `tuple`, `id` | A hold began, was released, ran out (no `txn`), or came after its end. An `act` follows if something else now drives the output. |
 | `base` | `txn`, `number`, `tuple`, `id` | A `put` was applied under a hold, so the output stayed. |
 | `boot`, `off`, `wipe` | | |
+| `redo` | | The lines that follow at this moment are of a record that reached flash as the power went. |
 | `restore` | `floor`, `held` | A blank device took its snapshot, which settles its parts below `floor`. |
 
 Each process first writes a raw part under `parts/`. The merge gives device lines their `txn`, keeps one copy of what

@@ -159,6 +159,9 @@ final class DebugPort implements DeviceLog {
         repeating = again && lastStamp.orElse(stamp) == stamp;
         redoing = again;
         lastStamp = OptionalLong.of(stamp);
+        if (redoing && !repeating) {
+            bench.recorder().write(DeviceLine.redo(agenda.wallUs(), device.name()));
+        }
     }
 
     @Override

@@ -58,6 +58,8 @@ public record DeviceLine(
         /** An event that nobody took was removed. */
         EXPIRE,
         BOOT,
+        /** The lines that follow at this moment are those of a record that reached flash as the power went. */
+        REDO,
         /** Power was cut. */
         OFF,
         /** Flash was emptied. */
@@ -104,6 +106,10 @@ public record DeviceLine(
 
     public static DeviceLine boot(long atUs, String device) {
         return bare(atUs, device, Event.BOOT, 0);
+    }
+
+    public static DeviceLine redo(long atUs, String device) {
+        return bare(atUs, device, Event.REDO, 0);
     }
 
     public static DeviceLine off(long atUs, String device) {

@@ -41,6 +41,11 @@ class FallingBackTest {
 
         assertThat(failedChecks(played, heldAfterBoot(played, 2_000))).doesNotContain("priority-array");
         assertThat(failedChecks(played, heldAfterBoot(played, 2_500))).contains("priority-array");
+
+        List<DeviceLine> redone = new ArrayList<>(heldAfterBoot(played, 3_000));
+        DeviceLine boot = played.lines("a/fan", DeviceLine.Event.BOOT).get(0);
+        redone.add(redone.indexOf(boot) + 1, DeviceLine.redo(boot.atUs() + 3_000, "a/fan"));
+        assertThat(failedChecks(played, redone)).doesNotContain("priority-array");
     }
 
     /** The device's lines as if the hold had been applied this long after the boot, and then ended as it was. */

@@ -41,9 +41,6 @@ final class PriorityArray {
     private static final long MARGIN_US = 250_000;
 
     private static final long WAKING_US = 2_000;
-    /** A boot writes its last record again, and then one of its own. So a new commit is at least the third write. */
-    private static final long TWO_WRITES_US = 2_000;
-
     private static final long DRIFT_ONE_IN = 10_000;
 
     /** How long the shard may take to end a long hold on a device that has lost count of its time. */
@@ -76,6 +73,7 @@ final class PriorityArray {
     private @Nullable Tuple position;
     private @Nullable DeviceLine changed;
     private long bootedUs = Long.MIN_VALUE;
+    private long redoneUs = Long.MIN_VALUE;
     private boolean running = true;
 
     private PriorityArray(History history, DeviceHistory device, Point point, Findings findings) {
@@ -153,6 +151,7 @@ final class PriorityArray {
                     bootedUs = line.atUs();
                     changed = line;
                 }
+                case REDO -> redoneUs = line.atUs();
                 case RESTORE -> {
                     if (!Mismatches.onlyParks(history, device, line)) {
                         restore(line);
@@ -349,9 +348,9 @@ final class PriorityArray {
         return hold.isBrief() || hold.owner().isEmpty();
     }
 
-    /** A part that reached flash as the power went is logged as the device wakes again, before it could save a new one. */
+    /** A part that reached flash as the power went is logged as the device wakes again, before it could hear a frame, or at its {@code redo}. */
     private boolean outlivedABoot(Hold hold) {
-        return hold.appliedUs() <= bootedUs + WAKING_US + TWO_WRITES_US + history.slackUs();
+        return hold.appliedUs() <= Math.max(bootedUs + WAKING_US, redoneUs) + history.slackUs();
     }
 
     private static long slackUs(Hold hold) {

@@ -196,7 +196,7 @@ public final class DeviceHistory {
                     blank = false;
                 }
                 case OFF -> interrupted = true;
-                case BOOT, LAPSE -> {}
+                case BOOT, REDO, LAPSE -> {}
             }
         }
         parts.forEach(CommittedPart::reconcile);
