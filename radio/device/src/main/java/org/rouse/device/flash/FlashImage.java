@@ -73,7 +73,7 @@ public final class FlashImage {
             }
         }
         if (isRecord) {
-            lastRecord = Records.of(position, changes);
+            lastRecord = RecordBytes.of(position, changes);
             endPosition = position + lastRecord.length;
         } else {
             lastEffects.clear();

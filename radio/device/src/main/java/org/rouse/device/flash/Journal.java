@@ -57,7 +57,7 @@ public final class Journal implements ChangeLog {
         sealedEnd = image.endPosition;
         lastEffects = image.lastEffects;
         byte[] last = image.lastRecord;
-        lastStamp = last == null ? 0 : Records.stamp(sealedEnd - last.length, last);
+        lastStamp = last == null ? 0 : RecordBytes.stamp(sealedEnd - last.length, last);
         if (last != null && store.resume(last)) {
             sealed.add(new Sealed(0, lastStamp, List.of(), new ArrayList<>()));
         }
@@ -164,8 +164,8 @@ public final class Journal implements ChangeLog {
     }
 
     private void seal() {
-        byte[] record = Records.of(sealedEnd, open.toArray());
-        sealed.add(new Sealed(record.length, Records.stamp(sealedEnd, record), openEffects, openAfterwards));
+        byte[] record = RecordBytes.of(sealedEnd, open.toArray());
+        sealed.add(new Sealed(record.length, RecordBytes.stamp(sealedEnd, record), openEffects, openAfterwards));
         store.append(record);
         sealedEnd += record.length;
         unwrittenBytes += record.length;

@@ -4,7 +4,7 @@ import static org.rouse.device.BoardFlash.BLANK;
 import static org.rouse.device.BoardFlash.CHUNK_BYTES;
 import static org.rouse.device.BoardFlash.PAGE_BYTES;
 import static org.rouse.device.BoardFlash.WORD_BYTES;
-import static org.rouse.device.flash.Records.POSITION_BYTES;
+import static org.rouse.device.flash.RecordBytes.POSITION_BYTES;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,7 @@ import org.rouse.wire.ByteReader;
 import org.rouse.wire.ByteWriter;
 
 /**
- * Where things are in NOR flash. Every page takes its turn at holding {@link Records} and checkpoints.
+ * Where things are in NOR flash. Every page takes its turn at holding {@link RecordBytes records} and checkpoints.
  *
  * <pre>
  * page:        mark (16)  seal (4)  body
@@ -75,7 +75,7 @@ final class PageLayout {
 
     /** What goes in the bodies of a checkpoint's pages. The last word is its seal. */
     static byte[] checkpoint(long position, int fromTurn, int fromOffset, byte[] changes) {
-        byte[] record = Records.of(
+        byte[] record = RecordBytes.of(
                 CHECKPOINT_POSITION,
                 new ByteWriter()
                         .fixed(position, POSITION_BYTES)
@@ -97,11 +97,11 @@ final class PageLayout {
     /** The whole checkpoint that begins in this page, if there is one. */
     static @Nullable Checkpoint readCheckpoint(byte[] page, byte[] nextPage) {
         byte[] both = joined(page, nextPage, BODY_START + WORD_BYTES);
-        byte[] body = Records.changes(CHECKPOINT_POSITION, both, BODY_START + WORD_BYTES);
+        byte[] body = RecordBytes.changes(CHECKPOINT_POSITION, both, BODY_START + WORD_BYTES);
         if (body == null) {
             return null;
         }
-        int recordBytes = Records.size(body.length);
+        int recordBytes = RecordBytes.size(body.length);
         if (!isSealed(both, BODY_START + WORD_BYTES + roundUp(recordBytes, WORD_BYTES))) {
             return null;
         }

@@ -145,7 +145,7 @@ final class PageReader implements StoreReader {
         }
         int at = start;
         while (at < usedBytes[page]) {
-            int size = Records.size(Records.claimedLength(bytes, at));
+            int size = RecordBytes.size(RecordBytes.claimedLength(bytes, at));
             byte[] span = at == BODY_START && size > PageLayout.BODY_BYTES
                     ? PageLayout.joined(bytes, bytesOf(pages.of(pages.turn(page) + 1)), BODY_START)
                     : bytes;
@@ -161,18 +161,18 @@ final class PageReader implements StoreReader {
 
     /** A record is visited only when it is known that no other replaces it. */
     private boolean take(Visitor visitor, byte[] bytes, int at) {
-        byte[] changes = Records.changes(position, bytes, at);
+        byte[] changes = RecordBytes.changes(position, bytes, at);
         if (changes != null) {
             visitLast(visitor);
             lastPosition = position;
         } else if (lastChanges != null) {
-            changes = Records.changes(lastPosition, bytes, at);
+            changes = RecordBytes.changes(lastPosition, bytes, at);
         }
         if (changes == null) {
             return false;
         }
         lastChanges = changes;
-        position = lastPosition + Records.size(changes.length);
+        position = lastPosition + RecordBytes.size(changes.length);
         return true;
     }
 

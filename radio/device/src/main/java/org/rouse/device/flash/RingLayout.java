@@ -1,14 +1,14 @@
 package org.rouse.device.flash;
 
-import static org.rouse.device.flash.Records.CHECKSUM_BYTES;
-import static org.rouse.device.flash.Records.POSITION_BYTES;
+import static org.rouse.device.flash.RecordBytes.CHECKSUM_BYTES;
+import static org.rouse.device.flash.RecordBytes.POSITION_BYTES;
 
 import org.rouse.device.BoardFlash;
 import org.rouse.wire.ByteWriter;
 import org.rouse.wire.DevicePool;
 
 /**
- * Where things are in storage that can be overwritten: two checkpoint slots, and then a ring of {@link Records}. A gateway
+ * Where things are in storage that can be overwritten: two checkpoint slots, and then a ring of {@link RecordBytes records}. A gateway
  * keeps its wired equipment so, and so did firmware up to 0.4.1.
  *
  * <pre>
@@ -52,7 +52,7 @@ public record RingLayout(int boards) {
         if (out.size() + CHECKSUM_BYTES > slotBytes()) {
             throw new IllegalStateException("a checkpoint of " + out.size() + " bytes is past the limits in RamBudget");
         }
-        return out.fixed(Records.checksum(position, changes, 0, changes.length), CHECKSUM_BYTES)
+        return out.fixed(RecordBytes.checksum(position, changes, 0, changes.length), CHECKSUM_BYTES)
                 .toArray();
     }
 }

@@ -1,7 +1,7 @@
 package org.rouse.device.flash;
 
-import static org.rouse.device.flash.Records.CHECKSUM_BYTES;
-import static org.rouse.device.flash.Records.POSITION_BYTES;
+import static org.rouse.device.flash.RecordBytes.CHECKSUM_BYTES;
+import static org.rouse.device.flash.RecordBytes.POSITION_BYTES;
 
 import org.rouse.wire.ByteReader;
 import org.rouse.wire.ByteWriter;
@@ -30,8 +30,8 @@ final class RingReader implements StoreReader {
         }
         endPosition = checkpointPosition;
         while (true) {
-            int size = Records.size(Records.claimedLength(readRing(Records.MOST_LENGTH_BYTES), 0));
-            byte[] changes = size > layout.ringBytes() ? null : Records.changes(endPosition, readRing(size), 0);
+            int size = RecordBytes.size(RecordBytes.claimedLength(readRing(RecordBytes.MOST_LENGTH_BYTES), 0));
+            byte[] changes = size > layout.ringBytes() ? null : RecordBytes.changes(endPosition, readRing(size), 0);
             if (changes == null) {
                 return;
             }
@@ -57,7 +57,7 @@ final class RingReader implements StoreReader {
             ByteReader body =
                     new ByteReader(flash.read(candidate * layout.slotBytes() + headBytes, length + CHECKSUM_BYTES));
             byte[] changes = body.bytes(length);
-            if (body.fixed(CHECKSUM_BYTES) == Records.checksum(position, changes, 0, length)) {
+            if (body.fixed(CHECKSUM_BYTES) == RecordBytes.checksum(position, changes, 0, length)) {
                 newest = changes;
                 slot = candidate;
                 checkpointPosition = position;

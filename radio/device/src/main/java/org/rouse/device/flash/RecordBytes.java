@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A record's position counts the bytes of all records before it. The checksum covers it, so what an earlier lap left behind is
  * never taken for the next record.
  */
-final class Records {
+final class RecordBytes {
     static final int CHECKSUM_BYTES = 4;
     static final int POSITION_BYTES = 6;
     static final int MOST_LENGTH_BYTES = 3;
@@ -22,7 +22,7 @@ final class Records {
     /** Changing it would make all flash that has been written read as blank. */
     private static final int CHECKSUM_SEED = 1;
 
-    private Records() {}
+    private RecordBytes() {}
 
     /** The length of the record of so many bytes of changes. */
     static int size(int changesBytes) {
