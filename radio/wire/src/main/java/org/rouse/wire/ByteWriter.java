@@ -36,6 +36,10 @@ public final class ByteWriter {
         return varint((value << 1) ^ (value >> 63));
     }
 
+    static int signedBytes(long value) {
+        return (Long.SIZE + 6 - Long.numberOfLeadingZeros(((value << 1) ^ (value >> 63)) | 1)) / 7;
+    }
+
     public ByteWriter bytes(byte[] bytes) {
         reserve(bytes.length);
         System.arraycopy(bytes, 0, buffer, size, bytes.length);

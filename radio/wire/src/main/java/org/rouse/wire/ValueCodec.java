@@ -27,6 +27,13 @@ public final class ValueCodec {
     private ValueCodec() {}
 
     public static int sizeOf(Value value) {
+        // A full device asks this of hundreds of tuples in a turn, and most are short numbers.
+        if (value instanceof Value.Decimal decimal && decimal.number().scale() == 0) {
+            BigInteger digits = decimal.number().unscaledValue();
+            if (digits.bitLength() < Long.SIZE) {
+                return isItsOwnHead(digits.longValue()) ? 1 : 1 + ByteWriter.signedBytes(digits.longValue());
+            }
+        }
         ByteWriter out = new ByteWriter();
         write(out, value);
         return out.size();
@@ -91,11 +98,15 @@ public final class ValueCodec {
             out.u8(BIG).sized(digits.toByteArray()).varint(number.scale());
         } else if (number.scale() > 0) {
             out.u8(DECIMAL).signed(digits.longValue()).varint(number.scale());
-        } else if (digits.signum() >= 0 && digits.longValue() < FALSE) {
+        } else if (isItsOwnHead(digits.longValue())) {
             out.u8(digits.intValue());
         } else {
             out.u8(INTEGER).signed(digits.longValue());
         }
+    }
+
+    private static boolean isItsOwnHead(long whole) {
+        return whole >= 0 && whole < FALSE;
     }
 
     static BigDecimal readNumber(ByteReader in) {

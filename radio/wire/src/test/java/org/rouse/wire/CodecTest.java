@@ -15,6 +15,16 @@ import org.rouse.tuples.Value;
 
 class CodecTest {
     @Property(seed = "1")
+    void aWholeNumberTakesTheSizeThatIsGivenForIt(@ForAll long bits) {
+        for (int shift = 0; shift < Long.SIZE; shift++) {
+            Value value = Value.of(bits >> shift);
+            ByteWriter out = new ByteWriter();
+            ValueCodec.write(out, value);
+            assertThat(ValueCodec.sizeOf(value)).isEqualTo(out.size());
+        }
+    }
+
+    @Property(seed = "1")
     void aPayloadHoldsExactlyTheItemsThatThePackerAccepted(@ForAll long seed) {
         Items items = new Items(seed);
         DownlinkPacker packer = new DownlinkPacker();

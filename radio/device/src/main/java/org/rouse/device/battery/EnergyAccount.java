@@ -55,6 +55,9 @@ public final class EnergyAccount {
     /** All its spending, fading with a time constant of an hour. */
     private double latelyUs;
 
+    /** Kept, since a turn asks many times, and a chip has no hardware for doubles. */
+    private long listenableUs;
+
     private long settledAtUs;
     private long settledAwakeUs;
     private long toldAwakeUs;
@@ -69,6 +72,7 @@ public final class EnergyAccount {
         wholeLevelUs = levelUs;
         excessUs = levelUs;
         latelyUs = levelUs;
+        noteListenable();
     }
 
     /** Books the awake time since the last call. */
@@ -90,6 +94,11 @@ public final class EnergyAccount {
             unavoidableUs = Math.min(1.01 * dayUs, unavoidableUs + spentUs);
             board.log().unavoidable(spentUs);
         }
+        noteListenable();
+    }
+
+    private void noteListenable() {
+        listenableUs = (long) (BatteryBudget.DEAF * dayUs - levelUs);
     }
 
     /** What the allowance pays for over this long. */
@@ -104,6 +113,10 @@ public final class EnergyAccount {
 
     /** Mostly this rides with a record that is being written anyway. */
     public void record() {
+        // Most turns are far from either bound, and so are spared a division.
+        if (Math.abs((long) levelUs - memory.spentMs() * MS) < RECORD_EVERY_US / 4 - MS) {
+            return;
+        }
         long spentMs = (long) Math.ceil(levelUs / MS);
         long unrecordedUs = (spentMs - memory.spentMs()) * MS;
         if (unrecordedUs > RECORD_EVERY_US
@@ -153,7 +166,7 @@ public final class EnergyAccount {
 
     /** How much longer the device may listen at the gateway's wish. */
     public long listenableUs() {
-        return (long) (BatteryBudget.DEAF * dayUs - levelUs);
+        return listenableUs;
     }
 
     /** When a deaf device will have saved enough to be worth a call. */

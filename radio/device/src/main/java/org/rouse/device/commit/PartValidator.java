@@ -18,14 +18,22 @@ final class PartValidator {
     }
 
     Answer check(long number, List<Op> ops) {
-        if (!ops.stream().allMatch(this::isAllowed)) {
-            return Answer.REFUSED;
+        for (Op op : ops) {
+            if (!isAllowed(op)) {
+                return Answer.REFUSED;
+            }
         }
-        if (ops.stream().anyMatch(op -> memory.heldAt(op.point()) > 0 || isTakenByALock(op))) {
-            return Answer.RETRY;
+        for (Op op : ops) {
+            if (memory.heldAt(op.point()) > 0 || isTakenByALock(op)) {
+                return Answer.RETRY;
+            }
         }
         DeviceBag bag = memory.bag().copy();
-        memory.locks().stream().filter(lock -> lock.number() < number).forEach(lock -> overfills(bag, lock.ops()));
+        for (Lock lock : memory.locks()) {
+            if (lock.number() < number) {
+                overfills(bag, lock.ops());
+            }
+        }
         // Above the floor, a lower part may have yet to arrive, or be over without the device knowing.
         boolean mayChange = number > memory.floor();
         for (Op op : ops) {

@@ -201,6 +201,9 @@ public final class Voter {
 
     /** Hands over the notices since the last call, oldest first. */
     public List<Notice> takeNotices() {
+        if (notices.isEmpty()) {
+            return List.of();
+        }
         List<Notice> taken = List.copyOf(notices);
         notices.clear();
         return taken;
@@ -238,10 +241,14 @@ public final class Voter {
         if (!isFitFor.test(ops)) {
             return Answer.REFUSED;
         }
-        if (ops.stream().anyMatch(op -> isBehindAt.test(op.point()))) {
-            return Answer.RETRY;
+        boolean expired = false;
+        for (Op op : ops) {
+            if (isBehindAt.test(op.point())) {
+                return Answer.RETRY;
+            }
+            expired |= namesAnExpiredEvent.test(op);
         }
-        return ops.stream().anyMatch(namesAnExpiredEvent) ? Answer.NOK : partValidator.check(number, ops);
+        return expired ? Answer.NOK : partValidator.check(number, ops);
     }
 
     private void withdraw(Predicate<Lock> isBroken) {

@@ -53,7 +53,9 @@ public final class LateHolds {
                     .keySet()
                     .retainAll(memory.locks().stream().map(Lock::number).toList());
         }
-        noteLocks(board.uptimeUs());
+        if (!memory.locks().isEmpty()) {
+            noteLocks(board.uptimeUs());
+        }
     }
 
     private void noteLocks(long lockedUs) {

@@ -280,6 +280,10 @@ final class Outbox {
         if (tellsOver && through >= 0) {
             all.add(new Uplink.Over(through));
         }
+        acksDueUs = NEVER;
+        if (acks.isEmpty()) {
+            return;
+        }
         acks.headMap(through, true).keySet().removeIf(number -> memory.began(number) == null);
         for (long number : acks.keySet()) {
             Change.Began began = memory.began(number);
@@ -290,7 +294,6 @@ final class Outbox {
         }
         acks.replaceAll((number, rides) -> rides - 1);
         acks.values().removeIf(rides -> rides == 0);
-        acksDueUs = NEVER;
     }
 
     private void finish() {

@@ -184,6 +184,8 @@ final class VoteHandler {
                 retransmitTimer.speakUp();
             }
         }
-        acks.keySet().removeIf(number -> memory.lock(number) == null);
+        if (!acks.isEmpty()) {
+            acks.keySet().removeIf(number -> memory.lock(number) == null);
+        }
     }
 }

@@ -20,6 +20,7 @@ public final class Holds {
             Comparator.<Change.Holding>comparingInt(hold -> hold.op().level()).thenComparingLong(Change.Holding::id);
 
     private final List<Change.Holding> holds = new ArrayList<>(0);
+    private final List<Change.Holding> view = Collections.unmodifiableList(holds);
     private final Map<Long, Change.Aged> agesById = new HashMap<>(0);
 
     /** The room that a hold of this op takes. */
@@ -85,7 +86,7 @@ public final class Holds {
     }
 
     public Collection<Change.Holding> all() {
-        return Collections.unmodifiableList(holds);
+        return view;
     }
 
     List<Change> checkpoint() {

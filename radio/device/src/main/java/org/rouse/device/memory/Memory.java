@@ -32,8 +32,8 @@ import org.rouse.wire.Uplink;
  */
 public final class Memory {
     private final List<DevicePoint> points;
-    private final NavigableMap<Long, Lock> locks = new TreeMap<>();
-    private final TreeSet<Long> finished = new TreeSet<>();
+    private final NavigableMap<Long, Lock> locks = new TreeMap<>(Long::compare);
+    private final TreeSet<Long> finished = new TreeSet<>(Long::compare);
     private final NavigableMap<Long, Change.Began> began = new TreeMap<>();
     private final LinkMemory link = new LinkMemory();
     private final List<Change.Kept> held = new ArrayList<>();
@@ -256,7 +256,11 @@ public final class Memory {
     }
 
     public int heldAt(int point) {
-        return (int) held.stream().filter(kept -> kept.point() == point).count();
+        int count = 0;
+        for (int index = 0; index < held.size(); index++) {
+            count += held.get(index).point() == point ? 1 : 0;
+        }
+        return count;
     }
 
     /** Whether this sensor's newest sample says that it has no reading. */

@@ -12,6 +12,10 @@ public final class OwedReadings {
         return points.get(point);
     }
 
+    boolean isEmpty() {
+        return points.isEmpty();
+    }
+
     void set(int point, boolean owed) {
         points.set(point, owed);
     }

@@ -352,6 +352,9 @@ public final class Sampler {
                 || memory.points().get(point).expiresMs() == 0) {
             return List.of();
         }
+        if (memory.locks().isEmpty()) {
+            return List.copyOf(memory.bag().of(point));
+        }
         return memory.bag().of(point).stream()
                 .filter(event -> memory.locks().stream()
                         .noneMatch(
@@ -373,6 +376,9 @@ public final class Sampler {
         tellOfHolds();
         if (tellsFitness) {
             number(fitness.sample(), 0, null, nowUs);
+        }
+        if (owedReadings.isEmpty() && owedOverflows.isEmpty()) {
+            return;
         }
         owedReadings.removeIf(point ->
                 board.sense(point).map(Sampler::rounded).map(this::tell).orElse(true));
