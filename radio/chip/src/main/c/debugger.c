@@ -2,10 +2,11 @@
 #include <string.h>
 #include "drivers.h"
 
-enum { OPEN = 0x01, WRITE_CHARACTER = 0x03, WRITE = 0x05, READ = 0x06, EXIT = 0x20 };
+enum { OPEN = 0x01, WRITE_CHARACTER = 0x03, WRITE = 0x05, READ = 0x06, SEEK = 0x0A, EXIT = 0x20 };
 enum { TO_READ = 1, TO_WRITE = 5, APPLICATION_EXIT = 0x20026 };
 
-static int32_t trace, results;
+/* These outlast a restart. The emulator begins with zeros. */
+__attribute__((section(".kept"))) static int32_t trace, results, trace_position;
 static uint8_t trace_buffer[256];
 static int32_t trace_at, trace_end;
 static int32_t result_buffer[48];
@@ -54,11 +55,19 @@ int32_t chip_trace_read(void *to, int32_t length) {
             if (trace_end == 0) return done;
         }
         ((uint8_t *) to)[done] = trace_buffer[trace_at++];
+        trace_position++;
     }
     return length;
 }
 
-__attribute__((noipa)) void chip_result_write(int32_t word) {
+void chip_restart_replay(int32_t unread_bytes) {
+    flush_results();
+    trace_position -= unread_bytes;
+    call(SEEK, (uintptr_t) trace, (uintptr_t) trace_position, 0);
+    chip_restart();
+}
+
+void chip_result_write(int32_t word) {
     if (results == 0) results = open_file("results", TO_WRITE);
     result_buffer[result_count++] = word;
     if (result_count == sizeof result_buffer / sizeof(int32_t)) flush_results();

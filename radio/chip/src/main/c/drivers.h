@@ -3,6 +3,7 @@
 #include <stdint.h>
 
 /* start.c */
+__attribute__((noreturn)) void chip_restart(void);
 int32_t chip_stack_bytes(void);
 
 /* mps2.c */
@@ -27,7 +28,8 @@ __attribute__((noreturn)) void chip_halt(int32_t status);
 __attribute__((noreturn)) void chip_stop(const char *why, int32_t status);
 __attribute__((noreturn)) void chip_fail(const char *why);
 int32_t chip_trace_read(void *to, int32_t length);
-void chip_result_write(int32_t word);
+__attribute__((noreturn)) void chip_restart_replay(int32_t unread_bytes);
+__attribute__((noipa)) void chip_result_write(int32_t word);
 
 /* runtime.c */
 int32_t chip_memory_start(void);

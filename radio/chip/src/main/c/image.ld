@@ -10,10 +10,11 @@ SECTIONS {
     .text : { KEEP(*(.vectors)) . = 1K; *(.text .text.*) *(.rodata .rodata.*) . = ALIGN(4); } > FLASH
 
     /* The stack is lowest, so that it overflows into a fault. */
-    .stack (NOLOAD) : { chip_stack_start = .; . += 8K; chip_stack_end = .; } > RAM
+    .stack (NOLOAD) : { chip_stack_start = .; . += 4K; chip_stack_end = .; } > RAM
     .data : { chip_data_start = .; *(.data .data.*) . = ALIGN(4); chip_data_end = .; } > RAM AT > FLASH
     .bss (NOLOAD) : { chip_bss_start = .; *(.bss .bss.* COMMON) . = ALIGN(4); chip_bss_end = .; } > RAM
-    .heap (NOLOAD) : { chip_heap_start = .; . += 128K; chip_heap_end = .; } > RAM
+    .kept (NOLOAD) : { *(.kept) . = ALIGN(4); } > RAM
+    .heap (NOLOAD) : { chip_heap_start = .; . += 136K; chip_heap_end = .; } > RAM
     chip_data_source = LOADADDR(.data);
 
     /DISCARD/ : { *(.ARM.exidx*) }

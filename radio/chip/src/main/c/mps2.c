@@ -61,4 +61,5 @@ void chip_serial_write(int32_t octet) {
 }
 
 /* Under "-icount shift=3" an instruction takes 8 ns, and a tick 40. */
+/* No work may be moved past a reading. */
 __attribute__((noipa)) int32_t chip_instructions(void) { return (int32_t) (~CLOCK->value * 5); }

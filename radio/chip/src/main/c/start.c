@@ -33,7 +33,7 @@ static void protect_memory(void) {
     __asm__ volatile("dsb; isb" ::: "memory");
 }
 
-void chip_reset(void) {
+__attribute__((used)) void chip_reset(void) {
     uint32_t *in_use;
     __asm__ volatile("mov %0, sp" : "=r"(in_use));
     for (volatile uint32_t *word = chip_stack_start; word < in_use; word++) *word = STACK_PAINT;
@@ -42,6 +42,10 @@ void chip_reset(void) {
     protect_memory();
     chip_start_peripherals();
     chip_halt(main(0, 0));
+}
+
+__attribute__((naked)) void chip_restart(void) {
+    __asm__ volatile("movw r0, :lower16:chip_stack_end; movt r0, :upper16:chip_stack_end; mov sp, r0; b chip_reset");
 }
 
 int32_t chip_stack_bytes(void) {

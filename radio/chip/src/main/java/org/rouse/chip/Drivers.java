@@ -62,6 +62,10 @@ final class Drivers {
     @Import(name = "chip_trace_read")
     static native int traceRead(Address to, int length);
 
+    /** Starts the image afresh, with the last few bytes of the trace still to be read. It does not return. */
+    @Import(name = "chip_restart_replay")
+    static native void restartReplay(int unreadBytes);
+
     /** To the debugger's file {@code results}. */
     @Import(name = "chip_result_write")
     static native void resultWrite(int word);

@@ -7,12 +7,14 @@ import org.teavm.interop.Address;
 
 /**
  * Replays the debugger's trace, and writes three words of results for each turn: its codes, with its event's in the low four
- * bits; the firmware's instructions; and the bytes that it allocated. A collection and the end have rows too.
+ * bits; the firmware's instructions; and the bytes that it allocated. A collection and the end have rows too. Each power cut
+ * in the trace restarts the image.
  *
  * <p>Unlike a device, it collects only when the heap is full. So collections strike in the middle of turns, which tests more.
  */
 final class MeteredReplay implements TracePlayer.Deck {
     private final byte[] length = new byte[Short.BYTES];
+    private boolean turnHasEnded;
     private int instructions;
     private int allocatedBytes;
 
@@ -36,6 +38,11 @@ final class MeteredReplay implements TracePlayer.Deck {
         if (found < length.length || Drivers.traceRead(Address.ofData(record), record.length) < record.length) {
             throw new IllegalStateException("the trace ends in the middle of a record");
         }
+        if (turnHasEnded && record.length > 0 && record[0] == TraceCodes.LOAD) {
+            row(TraceCodes.REPLAY_ENDS, 0, Drivers.stackBytes());
+            Drivers.restartReplay(length.length + record.length);
+        }
+        turnHasEnded = false;
         return record;
     }
 
@@ -54,6 +61,7 @@ final class MeteredReplay implements TracePlayer.Deck {
     @Override
     public void turnEnded(int event, int codes) {
         row(event | codes, instructions, allocatedBytes);
+        turnHasEnded = true;
         instructions = 0;
         allocatedBytes = 0;
     }

@@ -57,7 +57,7 @@ public final class ConformCommand implements Callable<Integer> {
         lines.add(String.format(
                 Locale.ROOT,
                 "A turn allocates %,d bytes, and collecting is %.1f%% of the work. At most %,d bytes were live, and %,d on the stack.",
-                costs.allocatedBytesATurn(),
+                costs.allocatedBytesPerTurn(),
                 100 * costs.collectingShare(),
                 costs.liveBytes(),
                 costs.stackBytes()));

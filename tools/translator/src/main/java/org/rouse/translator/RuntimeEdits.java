@@ -2,7 +2,6 @@ package org.rouse.translator;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,8 +11,6 @@ final class RuntimeEdits {
     private static final String EXCEPTIONS = "classes/org/teavm/runtime/ExceptionHandling.c";
 
     private static final String FUNCTION = "^\\w.*\\) \\{\\n(?:[^}\\n].*\\n)*+}";
-    private static final Map<String, String> ITEM_TYPES =
-            Map.of("Short", "int16_t", "Int", "int32_t", "Long", "int64_t");
 
     private RuntimeEdits() {}
 
@@ -24,7 +21,6 @@ final class RuntimeEdits {
         numberOnlyCallsThatCatch(code);
         leaveOutTheCollector(code);
         trapOnErrors(code);
-        fillArraysFromFlash(code);
     }
 
     private static void leaveOutTheSystem(GeneratedCode code) {
@@ -54,8 +50,8 @@ final class RuntimeEdits {
         code.replace(
                 "core.h",
                 "typedef struct TeaVM_Class {\n    TeaVM_Object* classObject;\n    struct TeaVM_Class* next;",
-                "typedef struct { void* object; uint8_t array, initialized; } TeaVM_ClassState;\n"
-                        + "typedef struct TeaVM_Class {\n    TeaVM_ClassState* state;");
+                "typedef struct { void* object; uint8_t array, initialized; } TeaVM_ClassState;"
+                        + " typedef struct TeaVM_Class { TeaVM_ClassState* state;");
         code.replace(
                 "core.h",
                 "int32_t size;\n    int32_t flags;\n    int32_t tag;",
@@ -95,12 +91,10 @@ final class RuntimeEdits {
                 "(TeaVM_String*) &(const TeaVM_String) { .parent = TEAVM_LITERAL(jl_String_Cls),");
         code.edit("string.h", "& \\(struct \\{", "& (const struct {");
         code.edit("string.h", "\\.hdr = \\{", ".hdr = { .parent = TEAVM_LITERAL(Arr_C_Cls),");
-        code.replace(
-                "strings.c",
-                "TeaVM_String* teavm_stringPool[",
-                "#include \"arrays/primitives/char.h\"\n"
-                        + "#define TEAVM_LITERAL(cls) { (int32_t) ((char*) &cls + 0xC0000000u) }\n"
-                        + "TeaVM_String* const teavm_stringPool[");
+        code.replace("strings.c", "TeaVM_String* teavm_stringPool[", """
+                #include "arrays/primitives/char.h"
+                #define TEAVM_LITERAL(cls) { (int32_t) ((char*) &cls + 0xC0000000u) }
+                TeaVM_String* const teavm_stringPool[""");
         code.replace("strings.h", "* teavm_stringPool[]", "* const teavm_stringPool[]");
         code.delete("strings.c", "teavm_initStringPool");
         code.replace("main.c", "teavm_initStringPool();", "");
@@ -170,15 +164,6 @@ final class RuntimeEdits {
                 "core.h",
                 "^static inline \\S+ teavm_(instanceof|checkcast|compare_[iu]\\d+|initializeClass)\\(",
                 "__attribute__((always_inline)) $0");
-    }
-
-    /** TeaVM passes an array's first items as arguments, each of which takes several instructions. */
-    private static void fillArraysFromFlash(GeneratedCode code) {
-        code.editAll(
-                "teavm_fill(Int|Long|Short)Array\\((meth_otr_Allocator_allocateArray\\(&\\w+, \\d{2,}\\)), "
-                        + "((?:(?:, )?+(?:\\(int\\d+_t\\) )?+-?+INT\\d+_C\\(\\w+\\))++)\\)",
-                found -> "({ static const " + ITEM_TYPES.get(found.group(1)) + " items[] = { $3 }; void* array = $2;"
-                        + " memcpy(TEAVM_ARRAY_DATA(array, char), items, sizeof items); array; })");
     }
 
     private static String renumbered(MatchResult site, List<String> handlers, List<String> kept) {

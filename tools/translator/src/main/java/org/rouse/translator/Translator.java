@@ -37,6 +37,7 @@ public final class Translator {
         GeneratedCode code = new GeneratedCode(folder);
         CompilerDefects.mend(code);
         RuntimeEdits.apply(code);
+        ThriftEdits.apply(code);
         code.save();
     }
 }

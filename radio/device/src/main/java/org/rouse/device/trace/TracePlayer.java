@@ -27,7 +27,7 @@ public final class TracePlayer extends TracedBoard {
 
         default void firmwarePauses() {}
 
-        /** @param codes has a bit for the code of each of the turn's acts and questions */
+        /** Each of the turn's acts and questions has set the bit of its code in {@code codes}. */
         default void turnEnded(int event, int codes) {}
     }
 
@@ -45,13 +45,11 @@ public final class TracePlayer extends TracedBoard {
         if (record == null) {
             return false;
         }
-        turns++;
         codes = 0;
         ByteReader in = new ByteReader(record);
         int event = show(in);
+        turns = event == TraceCodes.LOAD ? 1 : turns + 1;
         if (event == TraceCodes.LOAD) {
-            // The heap has no room for two.
-            firmware = null;
             deck.firmwareRuns();
             firmware = new VotingFirmware(this);
         } else if (firmware == null) {
@@ -120,8 +118,9 @@ public final class TracePlayer extends TracedBoard {
         byte[] expected = deck.next();
         byte[] actual = made.toArray();
         if (!Arrays.equals(expected, actual)) {
-            throw new IllegalStateException("turn " + turns + " differs: the trace has "
-                    + (expected == null ? "no more" : hex(expected)) + ", and the firmware made " + hex(actual));
+            throw new IllegalStateException("turn " + turns + " of this spell of power differs, at " + uptimeUs()
+                    + " us: the trace has " + (expected == null ? "no more" : hex(expected))
+                    + ", and the firmware made " + hex(actual));
         }
     }
 

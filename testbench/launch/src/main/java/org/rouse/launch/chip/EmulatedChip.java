@@ -49,6 +49,7 @@ public final class EmulatedChip implements Station {
     private final Map<Integer, Value> positions = new HashMap<>();
     private @Nullable Process powered;
     private boolean cutsAtLock;
+    private boolean struckAtLock;
 
     /** What happens to chips. It is called on each chip's own thread. */
     public interface Watcher {
@@ -138,14 +139,17 @@ public final class EmulatedChip implements Station {
                 serve(process, antenna);
                 String console = new String(process.getErrorStream().readAllBytes(), UTF_8).strip();
                 int status = process.waitFor();
+                String cause;
                 synchronized (this) {
                     powered = null;
+                    cause = struckAtLock ? "with a lock" : "at a random moment";
+                    struckAtLock = false;
                 }
                 if (status != KILLED && status != CUT_IN_FLASH) {
                     watcher.failed(device.name(), console.isEmpty() ? "the emulator ended with " + status : console);
                     return;
                 }
-                watcher.happened(device.name(), "off", console);
+                watcher.happened(device.name(), "off", status == CUT_IN_FLASH ? console : cause);
                 Thread.sleep(OFF_MS);
             }
         } catch (IOException | InterruptedException failure) {
@@ -208,6 +212,7 @@ public final class EmulatedChip implements Station {
         watcher.happened(device.name(), "lock", "");
         if (cutsAtLock) {
             cutsAtLock = false;
+            struckAtLock = true;
             cutNow();
         }
     }

@@ -43,7 +43,7 @@ public final class ReplayCosts {
             long turns,
             long boots,
             List<Spread> instructions,
-            long allocatedBytesATurn,
+            long allocatedBytesPerTurn,
             double collectingShare,
             int liveBytes,
             int stackBytes) {}
