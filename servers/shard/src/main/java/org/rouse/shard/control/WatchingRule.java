@@ -19,6 +19,7 @@ import org.rouse.shard.firing.HoldLapses;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Disabled;
+import org.rouse.shard.state.CompiledLines;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Value;
 
@@ -39,7 +40,7 @@ final class WatchingRule extends LoggedRule {
     WatchingRule(LeaderContext context, Home home, long id, Rule rule) {
         super(context, home, id, rule);
         used = new UsedValues(rule);
-        lapses = new HoldLapses(context, rule.when(), any -> reviewSoon());
+        lapses = new HoldLapses(context, new CompiledLines(rule.when()), any -> reviewSoon());
     }
 
     /** A firing that waits for a tuple would go on when that comes. */

@@ -13,6 +13,9 @@ import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.outputs.Output;
 import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.BagRef;
+import org.rouse.shard.state.CompiledLines;
+import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.PriorityLayers;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -83,6 +86,17 @@ public final class HeldOutputs implements Bags {
         return hold == null
                 ? ""
                 : ", since " + ActuatorHolds.named(hold) + " keeps it at " + PriorityLayers.value(hold);
+    }
+
+    /** Whether any of the lines' devices has a hold or a latch. */
+    static boolean mayBearOn(LeaderContext context, CompiledLines lines) {
+        for (BagRef bag : lines.bags()) {
+            DeviceState device = bag.device(context.state());
+            if (device != null && !device.hasPlainOutputs()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The output that the line reads, unless no hold can bear on the line. */

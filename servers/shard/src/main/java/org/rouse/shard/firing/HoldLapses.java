@@ -9,16 +9,17 @@ import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.outputs.Output;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.CompiledLines;
 
 /** Tells a rule when a brief hold ends on an output that it reads, since no fact marks that. */
 public final class HoldLapses {
     private final LeaderContext context;
-    private final List<Line> when;
+    private final CompiledLines when;
     private final Consumer<String> onLapse;
     private Loop.@Nullable Timer timer;
 
     /** @param onLapse is given the device */
-    public HoldLapses(LeaderContext context, List<Line> when, Consumer<String> onLapse) {
+    public HoldLapses(LeaderContext context, CompiledLines when, Consumer<String> onLapse) {
         this.context = context;
         this.when = when;
         this.onLapse = onLapse;
@@ -32,7 +33,7 @@ public final class HoldLapses {
         }
         long soonestUs = Long.MAX_VALUE;
         String device = "";
-        for (Line line : when) {
+        for (Line line : HeldOutputs.mayBearOn(context, when) ? when.lines() : List.<Line>of()) {
             for (Holding hold : line instanceof Line.Seek seek
                     ? HeldOutputs.heldOutput(context, seek).map(Output::holds).orElse(List.of())
                     : List.<Holding>of()) {

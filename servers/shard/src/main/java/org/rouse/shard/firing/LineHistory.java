@@ -15,6 +15,8 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.RulePast;
+import org.rouse.shard.state.BagRef;
+import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.OperatorNotes;
 import org.rouse.shard.state.ShardBags;
@@ -38,6 +40,7 @@ final class LineHistory {
 
     private final LeaderContext context;
     private final Watermarks watermarks;
+    private final BagRef ref;
     private final Pattern pattern;
     private final boolean hasVariables;
     private final boolean bagHasVariables;
@@ -134,6 +137,7 @@ final class LineHistory {
         this.context = context;
         this.watermarks = watermarks;
         this.line = line;
+        ref = new BagRef(line.bag());
         pattern = patternOf(line);
         hasVariables = !line.variables().isEmpty();
         bagHasVariables = ofItsBag.stream().anyMatch(other -> !other.variables().isEmpty());
@@ -281,7 +285,7 @@ final class LineHistory {
         }
         return unrenewed != null && Lists.any(unrenewed, this::awaitsRenewal)
                 ? last().atUs
-                : Math.max(Math.max(last().atUs, loggedWatermarkUs), watermarks.of(bag()));
+                : Math.max(Math.max(last().atUs, loggedWatermarkUs), watermarks.of(ref));
     }
 
     boolean isUnheardAt(long atUs) {
@@ -442,9 +446,8 @@ final class LineHistory {
     }
 
     private @Nullable SkippedReadings skippedByDevice() {
-        return mayComeLate && context.plan().devices().containsKey(bag())
-                ? context.state().device(bag()).skipped()
-                : null;
+        DeviceState device = mayComeLate ? ref.device(context.state()) : null;
+        return device == null ? null : device.skipped();
     }
 
     void add(Step step) {

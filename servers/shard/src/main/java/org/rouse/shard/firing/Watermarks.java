@@ -19,6 +19,8 @@ import org.rouse.rules.Names;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Watermark;
+import org.rouse.shard.state.BagRef;
+import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.tuples.Value;
 
@@ -78,12 +80,14 @@ public final class Watermarks {
     }
 
     public long of(String bag) {
-        Hearing hearing = hearings.get(bag);
+        return of(new BagRef(bag));
+    }
+
+    long of(BagRef bag) {
+        Hearing hearing = hearings.get(bag.name());
         long untilUs = hearing == null ? LineHistory.EVER_US : hearing.untilUs;
-        return context.plan().devices().containsKey(bag)
-                        && !context.state().device(bag).isSampledBeforeAnOutage()
-                ? Math.max(untilUs, context.state().device(bag).sampledUs())
-                : untilUs;
+        DeviceState device = bag.device(context.state());
+        return device != null && !device.isSampledBeforeAnOutage() ? Math.max(untilUs, device.sampledUs()) : untilUs;
     }
 
     void datedEarlyBy(String building, long atMostUs) {

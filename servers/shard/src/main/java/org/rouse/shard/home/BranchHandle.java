@@ -5,13 +5,13 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Op;
-import org.rouse.rules.Line;
 import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.participant.WorkKind;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.CompiledLines;
 
 /** The home's view of one shard's branch in a round. It has at most one request outstanding, or two sent as one, which it repeats until it is answered. */
 final class BranchHandle {
@@ -116,7 +116,7 @@ final class BranchHandle {
     }
 
     /** A request for another shard leaves only at {@link #send}. */
-    void ask(Advance next, int forStep, List<Line> lines) {
+    void ask(Advance next, int forStep, CompiledLines lines) {
         Invariants.check(!awaited, "a branch is asked again only after it has answered");
         request = next;
         step = forStep;

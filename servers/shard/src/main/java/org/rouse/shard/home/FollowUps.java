@@ -163,11 +163,12 @@ public final class FollowUps {
     }
 
     private void carryOn(TxnId txn) {
-        context.state().staged().of(txn).stream()
-                .filter(part -> !part.getSuperseded().isEmpty())
-                .toList()
-                .forEach(this::recordSuperseded);
-        if (context.state().staged().of(txn).isEmpty()
+        for (StagedPart part : context.state().staged().of(txn)) {
+            if (!part.getSuperseded().isEmpty()) {
+                recordSuperseded(part);
+            }
+        }
+        if (!context.state().staged().transactions().contains(txn)
                 && !context.state().deliveries().containsKey(txn)) {
             courses.remove(txn);
             return;

@@ -23,6 +23,7 @@ import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.TiedLines;
+import org.rouse.shard.state.CompiledLines;
 import org.rouse.shard.state.Lists;
 
 /**
@@ -56,11 +57,15 @@ record Script(
         FarPuts far) {
 
     /** Lines that are bound together. Those of {@code when} are never bound again to suit the actions. */
-    record Step(String building, List<Line> lines, boolean when) {
+    record Step(String building, CompiledLines compiled, boolean when) {
+        List<Line> lines() {
+            return compiled.lines();
+        }
+
         /** The step's bags and variables. */
         Set<String> names() {
             Set<String> names = new HashSet<>();
-            for (Line line : lines) {
+            for (Line line : lines()) {
                 line.variables().forEach(variable -> names.add("?" + variable));
                 if (line.bag() != null) {
                     names.add(line.bag());
@@ -70,7 +75,7 @@ record Script(
         }
 
         boolean hasChoice() {
-            return lines.stream()
+            return lines().stream()
                     .anyMatch(line ->
                             line instanceof Line.Seek && !line.variables().isEmpty());
         }
@@ -172,7 +177,7 @@ record Script(
     List<String> watchedIn(String building) {
         return steps.stream()
                 .filter(step -> step.when && step.building.equals(building))
-                .flatMap(step -> step.lines.stream())
+                .flatMap(step -> step.lines().stream())
                 .map(Line::bag)
                 .filter(Objects::nonNull)
                 .distinct()
@@ -182,7 +187,7 @@ record Script(
     /** This script with every line bound in the order in which it is written, before the devices are asked. */
     Script asWritten(String home) {
         List<Step> written = new ArrayList<>(steps.subList(0, whenSteps()));
-        int firstAction = written.stream().mapToInt(step -> step.lines.size()).sum();
+        int firstAction = written.stream().mapToInt(step -> step.lines().size()).sum();
         cut(home, lines.subList(firstAction, lines.size()), false, written);
         return new Script(
                 lines, written, written.size(), false, exact, sent, width, staged, tied, homeBags, otherBuildings, far);
@@ -250,8 +255,11 @@ record Script(
     boolean mayFaultOutOfOrder(int index) {
         Step step = steps.get(index);
         return !step.when
-                && step.lines.stream().anyMatch(Script::calculates)
-                && !steps.stream().flatMap(each -> each.lines.stream()).toList().equals(lines);
+                && step.lines().stream().anyMatch(Script::calculates)
+                && !steps.stream()
+                        .flatMap(each -> each.lines().stream())
+                        .toList()
+                        .equals(lines);
     }
 
     /**
@@ -265,14 +273,14 @@ record Script(
         Set<String> chosen = new HashSet<>();
         int lowestTest = -1;
         for (Step step : steps) {
-            for (Line line : step.lines) {
+            for (Line line : step.lines()) {
                 if (requireNonNull(places.get(line)) < lowestTest
                         && calculates(line)
                         && !Collections.disjoint(line.variables(), chosen)) {
                     return true;
                 }
             }
-            for (Line line : step.lines) {
+            for (Line line : step.lines()) {
                 if (step.when) {
                     given.addAll(line.variables());
                 } else if (!(line instanceof Line.Put)) {
@@ -310,7 +318,7 @@ record Script(
             Step other = steps.get(index);
             if (index != step
                     && other.building.equals(steps.get(step).building)
-                    && Lists.any(other.lines, line -> line instanceof Line.Put put && counts.test(put))) {
+                    && Lists.any(other.lines(), line -> line instanceof Line.Put put && counts.test(put))) {
                 return false;
             }
         }
@@ -331,7 +339,7 @@ record Script(
     int firstToRevisitABag() {
         Set<String> seen = new HashSet<>();
         for (int index = early; index < steps.size(); index++) {
-            List<String> bags = steps.get(index).lines.stream()
+            List<String> bags = steps.get(index).lines().stream()
                     .map(Line::bag)
                     .filter(Objects::nonNull)
                     .toList();
@@ -347,7 +355,7 @@ record Script(
     int scoutable() {
         Set<String> changed = new HashSet<>();
         for (int index = 0; index < steps.size(); index++) {
-            List<Line> own = steps.get(index).lines;
+            List<Line> own = steps.get(index).lines();
             if (own.stream().anyMatch(line -> line instanceof Line.Seek && changed.contains(line.bag()))) {
                 return index;
             }
@@ -362,7 +370,7 @@ record Script(
     List<String> bagsOutOfOrder() {
         return placeByName() == steps.size() - 1
                 ? List.of()
-                : steps.get(steps.size() - 1).lines.stream()
+                : steps.get(steps.size() - 1).lines().stream()
                         .map(Line::bag)
                         .filter(Objects::nonNull)
                         .toList();
@@ -421,15 +429,19 @@ record Script(
     }
 
     private static void cut(String home, List<Line> lines, boolean when, List<Step> steps) {
-        Step step = null;
-        for (Line line : lines) {
-            String bag = line.bag();
-            String building = bag != null ? building(home, bag) : step != null ? step.building : home;
-            if (step == null || !step.building.equals(building)) {
-                step = new Step(building, new ArrayList<>(), when);
-                steps.add(step);
+        String building = home;
+        int from = 0;
+        for (int index = 0; index < lines.size(); index++) {
+            String bag = lines.get(index).bag();
+            String next = bag != null ? building(home, bag) : building;
+            if (index > from && !next.equals(building)) {
+                steps.add(new Step(building, new CompiledLines(lines.subList(from, index)), when));
+                from = index;
             }
-            step.lines.add(line);
+            building = next;
+        }
+        if (from < lines.size()) {
+            steps.add(new Step(building, new CompiledLines(lines.subList(from, lines.size())), when));
         }
     }
 }

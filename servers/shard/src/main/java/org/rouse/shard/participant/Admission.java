@@ -20,6 +20,7 @@ import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.Rank;
 import org.rouse.shard.proto.Advance;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.CompiledLines;
 import org.rouse.shard.state.Lists;
 
 /**
@@ -102,7 +103,7 @@ final class Admission {
                 freed(bag);
             }
         }
-        branch.unbound = List.of();
+        branch.unbound = CompiledLines.NONE;
     }
 
     private static void enqueue(Map<String, SortedSet<Branch>> byBag, String bag, Branch branch) {
@@ -326,7 +327,7 @@ final class Admission {
             bound.standing().forEach(command -> claims.addStanding(branch, command));
             settings.forEach(bag -> settingReads.holdOrders(branch, bag));
             bound.deadEnds().forEach(end -> claims.hold(branch, end));
-            branch.commands.bound(branch.unbound, branch.request.getSentList(), bound.bindings());
+            branch.commands.bound(branch.unbound.lines(), branch.request.getSentList(), bound.bindings());
             branch.predecessors.addAll(predecessors);
             branch.restsOn.addAll(restsOn);
             predecessors.forEach(predecessor -> predecessor.successors.add(branch));

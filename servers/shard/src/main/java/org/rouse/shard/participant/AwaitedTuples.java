@@ -95,7 +95,7 @@ final class AwaitedTuples {
         BranchQuery question = BranchQuery.of(branch, context);
         looked(branch);
         long untilUs = context.steadyUs() + Math.min(REMEMBERED_US + tripsUs(branch.txn), branch.request.getLeftUs());
-        for (Line line : branch.unbound) {
+        for (Line line : branch.unbound.lines()) {
             if (line instanceof Line.Seek seek
                     && seek.verb().binds()
                     && context.plan().stores().contains(seek.bag())) {

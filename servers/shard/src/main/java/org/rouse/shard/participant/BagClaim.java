@@ -8,6 +8,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.Names;
 import org.rouse.rules.matching.DeadEnd;
 import org.rouse.rules.matching.Effect;
+import org.rouse.shard.state.BagRef;
 import org.rouse.shard.state.Ops;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
@@ -16,6 +17,7 @@ import org.rouse.tuples.Tuple;
 final class BagClaim {
     final Branch branch;
     final String bag;
+    final BagRef ref;
     final @Nullable DeviceSpec device;
 
     final List<Effect> effects = new ArrayList<>();
@@ -61,9 +63,10 @@ final class BagClaim {
     long boundWallUs;
     long madeRoomUs = Long.MIN_VALUE;
 
-    BagClaim(Branch branch, String bag, @Nullable DeviceSpec device) {
+    BagClaim(Branch branch, BagRef ref, @Nullable DeviceSpec device) {
         this.branch = branch;
-        this.bag = bag;
+        this.ref = ref;
+        this.bag = ref.name();
         this.device = device;
     }
 

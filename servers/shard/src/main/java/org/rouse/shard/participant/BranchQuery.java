@@ -14,7 +14,7 @@ import org.rouse.tuples.Value;
 record BranchQuery(List<Line> lines, Map<String, Value> given, int skip, boolean endsAtAFault, long siteVersion) {
     static BranchQuery of(Branch branch, LeaderContext context) {
         return new BranchQuery(
-                branch.unbound,
+                branch.unbound.lines(),
                 Bindings.read(branch.request.getBindingsList()),
                 branch.request.getSkip(),
                 branch.request.getEndsAtAFault(),

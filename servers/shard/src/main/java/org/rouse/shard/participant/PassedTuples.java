@@ -39,13 +39,13 @@ final class PassedTuples {
     Set<BagClaim> holders(Branch branch, List<Effect> effects) {
         Set<BagClaim> holders = new LinkedHashSet<>();
         if (!Lists.any(
-                branch.unbound,
+                branch.unbound.lines(),
                 line -> line instanceof Line.Seek seek && !claims.on(seek.bag()).isEmpty())) {
             return holders;
         }
         Set<String> chosen = new HashSet<>();
         Iterator<Effect> each = effects.iterator();
-        for (Line line : branch.unbound) {
+        for (Line line : branch.unbound.lines()) {
             Effect effect = line instanceof Line.If ? null : each.next();
             if (effect != null && line instanceof Line.Seek seek && !(effect instanceof Effect.Absent)) {
                 if (!claims.on(seek.bag()).isEmpty() && context.plan().stores().contains(seek.bag())) {

@@ -14,6 +14,7 @@ import org.rouse.shard.cells.Cells;
 import org.rouse.shard.interlock.JoinOrder;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Ops;
 
 /**
@@ -227,10 +228,11 @@ final class Reachability {
         if (!cells.isServed(device.getCell())) {
             return "no gateway serves its cell " + device.getCell();
         }
-        if (context.state().device(device.getName()).incarnation() == 0) {
+        DeviceState state = context.state().device(device.getName());
+        if (state.incarnation() == 0) {
             return "the device has never joined";
         }
-        if (context.state().device(device.getName()).mustJoin()) {
+        if (state.mustJoin()) {
             return "the device has yet to join again";
         }
         return silentSince.containsKey(device.getName()) || unanswered.isInDoubt(device.getName())

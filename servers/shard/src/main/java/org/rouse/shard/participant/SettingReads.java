@@ -57,7 +57,7 @@ final class SettingReads {
         return bags.stream()
                 .filter(bag -> context.plan().derivations().get(bag) instanceof Setting)
                 .filter(bag -> branch.request.getFailed().getBagsList().contains(bag)
-                        || Lists.any(branch.unbound, line -> bag.equals(line.bag()) && looksAtAValue(line)))
+                        || Lists.any(branch.unbound.lines(), line -> bag.equals(line.bag()) && looksAtAValue(line)))
                 .toList();
     }
 

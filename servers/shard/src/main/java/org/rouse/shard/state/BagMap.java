@@ -18,6 +18,7 @@ public final class BagMap<T> extends AbstractMap<String, T> {
     private @Nullable Object[] values = {};
     private Map<String, T> unnumbered = new LinkedHashMap<>();
     private int numbered;
+    private long changes;
 
     /** Keeps every entry. */
     public void renumber(BagNumbers newNumbers) {
@@ -29,6 +30,12 @@ public final class BagMap<T> extends AbstractMap<String, T> {
         values = renumbered.values;
         unnumbered = renumbered.unnumbered;
         numbered = renumbered.numbered;
+        changes++;
+    }
+
+    /** Rises whenever a name may have come to have another value or number. */
+    long changes() {
+        return changes;
     }
 
     @Override
@@ -50,12 +57,14 @@ public final class BagMap<T> extends AbstractMap<String, T> {
 
     @Override
     public @Nullable T put(String name, T value) {
+        changes++;
         int number = numbers.of(name);
         return number == BagNumbers.ABSENT ? unnumbered.put(name, value) : set(number, value);
     }
 
     @Override
     public @Nullable T remove(@Nullable Object name) {
+        changes++;
         int number = numberOf(name);
         return number == BagNumbers.ABSENT ? unnumbered.remove(name) : set(number, null);
     }
@@ -96,7 +105,8 @@ public final class BagMap<T> extends AbstractMap<String, T> {
     }
 
     @SuppressWarnings("unchecked")
-    private @Nullable T at(int number) {
+    @Nullable
+    T at(int number) {
         return (T) values[number];
     }
 
@@ -124,11 +134,16 @@ public final class BagMap<T> extends AbstractMap<String, T> {
         public Entry<String, T> next() {
             T value = hasNext() && next < values.length ? at(next) : null;
             last = value != null ? next++ : BagNumbers.ABSENT;
-            return value != null ? Map.entry(numbers.name(last), value) : rest.next();
+            if (value != null) {
+                return Map.entry(numbers.name(last), value);
+            }
+            Entry<String, T> other = rest.next();
+            return Map.entry(other.getKey(), other.getValue());
         }
 
         @Override
         public void remove() {
+            changes++;
             if (last == BagNumbers.ABSENT) {
                 rest.remove();
             } else {

@@ -158,6 +158,11 @@ public final class Plan implements AlarmNumbers.Sources {
         return devices;
     }
 
+    @Nullable
+    DeviceSpec device(int number) {
+        return devices.at(number);
+    }
+
     public List<String> namesIn(String cell) {
         return namesByCell.getOrDefault(cell, List.of());
     }
@@ -279,7 +284,10 @@ public final class Plan implements AlarmNumbers.Sources {
 
     /** The role of the point that a tuple belongs to, or null if it is not a tuple of one of this shard's devices. */
     public PointSpec.@Nullable Role role(String bag, Tuple tuple) {
-        DeviceSpec device = devices.get(bag);
+        return role(devices.get(bag), tuple);
+    }
+
+    public static PointSpec.@Nullable Role role(@Nullable DeviceSpec device, Tuple tuple) {
         int index = device == null || tuple.size() == 0 ? -1 : pointIndex(device, tuple.get(0));
         return device == null || index < 0 ? null : device.getPoints(index).getRole();
     }

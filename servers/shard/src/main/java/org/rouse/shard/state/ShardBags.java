@@ -176,7 +176,10 @@ public final class ShardBags implements Bags {
     }
 
     void add(String name, Entry entry) {
-        IndexedBag bag = bags.get(name);
+        add(name, bags.get(name), entry);
+    }
+
+    private void add(String name, @Nullable IndexedBag bag, Entry entry) {
         if (bag != null) {
             bag.add(entry);
             grow(entry.tuple().heapBytes());
@@ -188,7 +191,10 @@ public final class ShardBags implements Bags {
     }
 
     void remove(String name, long id) {
-        IndexedBag bag = bags.get(name);
+        remove(name, bags.get(name), id);
+    }
+
+    private void remove(String name, @Nullable IndexedBag bag, long id) {
         Entry removed = bag == null ? null : bag.remove(id);
         if (removed != null) {
             grow(-removed.tuple().heapBytes());
@@ -201,12 +207,13 @@ public final class ShardBags implements Bags {
 
     /** Puts the tuple in place of any with the same first field. */
     void replace(String name, Entry entry) {
-        for (Entry old : entries(name)) {
+        IndexedBag bag = bags.get(name);
+        for (Entry old : bag == null ? List.<Entry>of() : bag.copyOfEntries()) {
             if (old.tuple().get(0).equals(entry.tuple().get(0))) {
-                remove(name, old.id());
+                remove(name, bag, old.id());
             }
         }
-        add(name, entry);
+        add(name, bag, entry);
     }
 
     /** The point has not been observed for a while, so its room may have changed and changed back. */

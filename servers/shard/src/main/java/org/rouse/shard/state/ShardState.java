@@ -81,6 +81,10 @@ public final class ShardState {
         default void stagesChanged(TxnId txn) {}
     }
 
+    public ShardState() {
+        adopt(plan);
+    }
+
     public void apply(Fact fact, Listener listener) {
         apply(fact, Release.NEWEST_VERSION, listener);
     }

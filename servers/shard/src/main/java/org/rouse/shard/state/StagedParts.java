@@ -69,12 +69,18 @@ public final class StagedParts {
 
     public List<StagedPart> of(TxnId txn) {
         Set<String> bags = bagsByTxn.get(txn);
-        return bags == null
-                ? List.of()
-                : bags.stream()
-                        .flatMap(bag -> on(bag).stream())
-                        .filter(part -> isOf(part, txn))
-                        .toList();
+        if (bags == null) {
+            return List.of();
+        }
+        List<StagedPart> parts = new ArrayList<>(bags.size());
+        for (String bag : bags) {
+            for (StagedPart part : requireNonNull(byBag.get(bag))) {
+                if (isOf(part, txn)) {
+                    parts.add(part);
+                }
+            }
+        }
+        return parts;
     }
 
     /** Whether the rest of its stage waits with it for a person, since another commit has countered it. */
@@ -94,13 +100,11 @@ public final class StagedParts {
 
     /** The commit's first stage that is not over in this shard, or {@link #NO_STAGE}. */
     public int firstUnfinished(TxnId txn) {
-        if (bagsByTxn.isEmpty()) {
-            return NO_STAGE;
+        int first = NO_STAGE;
+        for (StagedPart part : of(txn)) {
+            first = Math.min(first, part.getStage().getNumber());
         }
-        return of(txn).stream()
-                .mapToInt(part -> part.getStage().getNumber())
-                .min()
-                .orElse(NO_STAGE);
+        return first;
     }
 
     /** Its bag may have been renamed since. */

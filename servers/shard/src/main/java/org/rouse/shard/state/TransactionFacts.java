@@ -12,6 +12,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.TupleData;
@@ -31,6 +32,7 @@ import org.rouse.shard.proto.Resolved;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.Timing;
 import org.rouse.shard.proto.TookOver;
+import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Pattern;
 
@@ -214,26 +216,26 @@ final class TransactionFacts {
             boolean supersedes) {
         state.unapplied.forgetOld(steadyUs);
         for (Op op : ops) {
-            if (!state.plan.owns(op.getBag())
-                    || op.getBag().equals(Names.ALARMS)
-                    || !Ops.writes(op)
-                    || op.getStage() > 0) {
+            BagRef bag = new BagRef(op.getBag());
+            if (!Ops.writes(op) || op.getStage() > 0 || op.getBag().equals(Names.ALARMS) || !bag.isOwn(state)) {
                 continue;
             }
             List<TupleData> earlier = EarlierOutputs.before(state, op);
             if (op.getVerb() == Verb.GET) {
                 state.take(op.getBag(), op.getEntry().getId());
-            } else if (Ops.effect(op, state.plan) instanceof Effect.Put put) {
-                if (put.replaces()) {
-                    state.shardBags.replace(put.bag(), put.entry());
+            } else if (op.getVerb() == Verb.PUT) {
+                Entry entry = Protos.entry(op.getEntry());
+                if (Plan.role(bag.spec(state), entry.tuple()) == PointSpec.Role.ACTUATOR) {
+                    state.shardBags.replace(op.getBag(), entry);
                 } else {
-                    state.shardBags.add(put.bag(), put.entry());
+                    state.shardBags.add(op.getBag(), entry);
                 }
             } else {
                 DeviceFacts.hold(state, op, steadyUs);
             }
-            if (op.getNumber() > 0 && state.plan.devices().containsKey(op.getBag())) {
-                DeviceFacts.pend(state, op.getBag(), pending(state, op, txn, urgency, steadyUs, earlier));
+            DeviceState device = bag.device(state);
+            if (op.getNumber() > 0 && device != null) {
+                DeviceFacts.pend(state, op.getBag(), pending(state, device, op, txn, urgency, steadyUs, earlier));
             }
             if (supersedes) {
                 state.staged.written(op, ops, txn, follows);
@@ -245,14 +247,20 @@ final class TransactionFacts {
     }
 
     private static PendingPart pending(
-            ShardState state, Op op, TxnId txn, Urgency urgency, long steadyUs, List<TupleData> earlier) {
+            ShardState state,
+            DeviceState device,
+            Op op,
+            TxnId txn,
+            Urgency urgency,
+            long steadyUs,
+            List<TupleData> earlier) {
         PendingPart.Builder part = PendingPart.newBuilder()
                 .setNumber(op.getNumber())
                 .setTxn(txn)
                 .setSinceSteadyUs(steadyUs)
                 .setUrgency(urgency);
         if (state.factVersion >= 3) {
-            PendingPart earlierOps = state.device(op.getBag()).pending.get(op.getNumber());
+            PendingPart earlierOps = device.pending.get(op.getNumber());
             part.setFleeting(
                     (earlierOps != null && earlierOps.getFleeting()) || JoinSnapshots.isFleeting(state.plan, op));
         }
