@@ -150,6 +150,25 @@ class JoinHandshakeTest {
     }
 
     @Test
+    void aDeviceThatHasItsWelcomeTakesAPrepareBeforeItIsHeardAgain() {
+        TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, new Link(1, 0));
+        cell.fault("a0", Action.WIPE, true);
+        cell.fault("a0", Action.WIPE, false);
+        cell.fromRadio = heard -> {
+            if (cell.shard.device("a0").incarnation == 2) {
+                cell.unheard.add(HardwareId.of("a0"));
+            }
+            heard.run();
+        };
+        cell.runUntil(() -> cell.lines(DeviceLine.Event.RESTORE).size() == 2, 10 * SECOND);
+
+        cell.command(0, 1, 7);
+        cell.clock.advance(SECOND);
+
+        assertThat(cell.lines(DeviceLine.Event.LOCK)).hasSize(1);
+    }
+
+    @Test
     void twoBootsThatAreGivenOneEpochShareNoNonce() {
         TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 3, new Link(1, 0));
         int first = cell.counters.size();

@@ -142,6 +142,19 @@ public sealed interface Downlink {
     /** The gateway has the device's votes, and no outcome can come for this long: sleep until then. */
     record Nap(int device, int ms) implements Downlink {}
 
+    /**
+     * The channel is swamped: leave this long after any frame before reporting unasked, and make no offers. It lapses after {@link
+     * #LASTS_SPACINGS} such times. Protocol 4 lacks it.
+     */
+    record Spacing(int device, int ms) implements Downlink {
+        public static final int MOST_MS = 3_000;
+        public static final int LASTS_SPACINGS = 5;
+
+        public Spacing {
+            ms = Math.min(ms, MOST_MS);
+        }
+    }
+
     /** The gateway has heard the acknowledgements up to this number, so a device that hears no calls need not repeat them. */
     record Noted(int device, long number) implements Downlink {}
 

@@ -25,6 +25,9 @@ final class DownlinkKind {
     static final int COMMIT_VALUE = 4;
     static final int COMMIT_AGE = 8;
 
+    /** No commit has this code. */
+    static final int SPACING = COMMIT | COMMIT_ACK_MASK;
+
     static final int RELEASE = 0x30;
     static final int FLOOR = 0x31;
     static final int LOGGED = 0x32;

@@ -29,6 +29,7 @@ import static org.rouse.wire.DownlinkKind.SHORT;
 import static org.rouse.wire.DownlinkKind.SHORT_COMMITS;
 import static org.rouse.wire.DownlinkKind.SHORT_LOGGED;
 import static org.rouse.wire.DownlinkKind.SHORT_VALUE;
+import static org.rouse.wire.DownlinkKind.SPACING;
 import static org.rouse.wire.DownlinkKind.TURN;
 import static org.rouse.wire.DownlinkKind.WELCOME;
 
@@ -205,6 +206,8 @@ public final class DownlinkPacker {
             numbered(NOTED, item, noted.number());
         } else if (item instanceof Downlink.Nap nap) {
             head(NAP, item).varint(nap.ms());
+        } else if (item instanceof Downlink.Spacing spacing) {
+            head(SPACING, item).varint(spacing.ms());
         } else if (item instanceof Downlink.Rest) {
             head(REST, item);
         } else if (item instanceof Downlink.Turn turn) {

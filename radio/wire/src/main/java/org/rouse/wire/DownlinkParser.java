@@ -31,6 +31,7 @@ import static org.rouse.wire.DownlinkKind.SHORT;
 import static org.rouse.wire.DownlinkKind.SHORT_COMMITS;
 import static org.rouse.wire.DownlinkKind.SHORT_LOGGED;
 import static org.rouse.wire.DownlinkKind.SHORT_VALUE;
+import static org.rouse.wire.DownlinkKind.SPACING;
 import static org.rouse.wire.DownlinkKind.TURN;
 import static org.rouse.wire.DownlinkKind.WELCOME;
 
@@ -79,6 +80,9 @@ final class DownlinkParser {
                     (head & SHORT_COMMITS) != 0,
                     (head & SHORT_VALUE) == 0 ? null : ValueCodec.read(in),
                     (head & SHORT_LOGGED) == 0 ? 0 : in.number());
+        }
+        if ((head & CODE_MASK) == SPACING) {
+            return new Downlink.Spacing(device, in.natural());
         }
         return switch (head & FAMILY_MASK) {
             case PREPARE -> prepare(head);

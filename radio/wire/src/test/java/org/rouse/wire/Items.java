@@ -41,7 +41,7 @@ final class Items {
             case 5 -> new Downlink.Briefing(device, natural(), brief());
             case 6 -> random.nextBoolean() ? new Downlink.Rest(device) : new Downlink.Turn(device, random.nextInt(20));
             case 7 -> new Downlink.Attend(device, natural(), natural(), natural(), natural() % 2 == 0);
-            case 8 -> new Downlink.Ping(device);
+            case 8 -> random.nextBoolean() ? new Downlink.Ping(device) : new Downlink.Spacing(device, natural());
             case 9 ->
                 Downlink.ShortOutcome.of(
                         device, number(), random.nextBoolean(), random.nextBoolean() ? null : value(), number());

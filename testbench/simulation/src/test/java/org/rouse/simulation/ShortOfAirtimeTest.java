@@ -30,15 +30,9 @@ class ShortOfAirtimeTest {
     private static final Settings.Radio SLOW_CALLS = new Settings.Radio(Duration.ZERO, Duration.ofMillis(50), 0, 0);
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2})
+    @ValueSource(longs = {1, 2, 3})
     void aSmokeAlarmOnNinetyDampersIsServed(long seed) {
         assertServedWithin(30, play(HIDDEN, new RoughRecipe(RoughWorkload.CROWDED_ALARM, 1, 90, 40, 0, seed)), 30);
-    }
-
-    @Test
-    @KnownBug(name = "slow-recovery", failsWith = "the firings that were not served in time")
-    void aSmokeAlarmOnNinetyDampersIsServedWithTheThirdSeed() {
-        aSmokeAlarmOnNinetyDampersIsServed(3);
     }
 
     @ParameterizedTest

@@ -1,6 +1,7 @@
 package org.rouse.device.link;
 
 import org.rouse.device.Board;
+import org.rouse.device.Uptime;
 import org.rouse.device.memory.Lock;
 import org.rouse.wire.Brief;
 import org.rouse.wire.Downlink;
@@ -16,6 +17,8 @@ final class Briefing {
     private boolean gatewayIsCurrent;
     private int clock;
     private long heardUs;
+    private long spacingUs;
+    private long spacedUntilUs;
 
     Briefing(Board board) {
         this.board = board;
@@ -40,6 +43,16 @@ final class Briefing {
         urgent = brief.urgent();
         clock = briefing.clock();
         heardUs = board.uptimeUs();
+    }
+
+    void space(Downlink.Spacing spacing) {
+        spacingUs = spacing.ms() * Uptime.MS;
+        spacedUntilUs = board.uptimeUs() + Downlink.Spacing.LASTS_SPACINGS * spacingUs;
+    }
+
+    /** How long after a frame the device must leave a swamped channel to others, or zero. */
+    long spacingUs() {
+        return board.uptimeUs() < spacedUntilUs ? spacingUs : 0;
     }
 
     /** The gateway has answered something said since the boot. Until then a brief may be a former gateway's late frame. */

@@ -309,6 +309,8 @@ public final class RadioLink {
             repeatedAcks.forgetBelow(noted.number() + 1);
         } else if (item instanceof Downlink.Nap nap) {
             retransmitTimer.nap(nap.ms() * MS);
+        } else if (item instanceof Downlink.Spacing spacing) {
+            briefing.space(spacing);
         } else if (item instanceof Downlink.Rest) {
             retransmitTimer.rest();
         } else if (item instanceof Downlink.Attend attend) {

@@ -15,6 +15,7 @@ final class RequestedListening {
     /** With much of its account spent, a device stays attentive only as long as one transaction needs. */
     private static final long THRIFTY_ATTEND_US = 12_000 * MS;
 
+    private static final int THRIFTY_SLOTS = 12;
     private static final long SHORTEST_ATTEND_PERIOD_US = 20 * MS;
 
     private final Board board;
@@ -46,9 +47,10 @@ final class RequestedListening {
             return;
         }
         forSafety = attend.safety();
-        long longestUs = energyAccount.isHalfFull() ? LONGEST_ATTEND_US : THRIFTY_ATTEND_US;
-        attendUntilUs = board.uptimeUs() + Math.min(attend.forMs() * MS, longestUs);
         periodUs = Math.max(attend.periodMs() * MS, SHORTEST_ATTEND_PERIOD_US);
+        long thriftyUs = Math.max(THRIFTY_ATTEND_US, THRIFTY_SLOTS * periodUs);
+        long longestUs = energyAccount.isHalfFull() ? LONGEST_ATTEND_US : Math.min(thriftyUs, LONGEST_ATTEND_US);
+        attendUntilUs = board.uptimeUs() + Math.min(attend.forMs() * MS, longestUs);
         listenUs = attend.listenMs() * MS;
         tick();
     }

@@ -47,6 +47,9 @@ final class RetransmitTimer {
     /** Calls for a lost vote stop once it is heard, so this many are more likely for the outcome. */
     private static final int CALLS_OF_AN_OUTCOME = 3;
 
+    /** One of a crowd sleeps on its vote, and takes a later call than this for that of its outcome. */
+    private static final int REPEATS_FOR_LISTENS = 2;
+
     /** Over so many hops, more copies would take the channel from everybody else. */
     private static final int DEEP_HOPS = 4;
 
@@ -135,7 +138,9 @@ final class RetransmitTimer {
 
     /** Whether a new sample would be reported promptly, to a gateway that answers. */
     boolean isPrompt() {
-        return (state != State.QUIET || !hasSamples()) && !energyAccount.samplesCostTooMuch();
+        return (state != State.QUIET || !hasSamples())
+                && !energyAccount.samplesCostTooMuch()
+                && briefing.spacingUs() == 0;
     }
 
     /** The reading that has just been numbered has been offered. */
@@ -184,7 +189,7 @@ final class RetransmitTimer {
 
     /** The gateway has its votes, and must wait this long for another device's. */
     void nap(long us) {
-        if (hasLocks() && !hasSamples() && memory.locks().stream().noneMatch(Lock::withdrawn)) {
+        if (hasLocks() && !hasSamples() && !withdraws()) {
             meetUs = board.uptimeUs() + Math.min(us, QUIET_LOCKED_US) - Board.WAKING_US;
             awaitOutcome();
         }
@@ -212,7 +217,7 @@ final class RetransmitTimer {
         calledUs = nowUs;
         if (state == State.REPORTING && memory.hasOffer()) {
             boolean follows = nowUs - firstSpokeUs > (brief().callMs() + brief().napMs() / 2) * MS - MS;
-            if (follows && memory.locks().stream().noneMatch(Lock::withdrawn)) {
+            if (follows && !withdraws()) {
                 awaitOutcome();
             }
             return true;
@@ -224,7 +229,7 @@ final class RetransmitTimer {
         if (brief().repeatsAtCalls()
                 && !memory.hasOffer()
                 && restsAfterUs == 0
-                && (brief().asks() > 0 || nowUs - spokeUs < brief().listenMs() * MS)
+                && (brief().asks() > 0 || nowUs - spokeUs < REPEATS_FOR_LISTENS * brief().listenMs() * MS)
                 && nowUs - spokeUs > brief().guardMs() * MS + queuesUs() * 4 / 3) {
             enter(State.WAITING);
             outbox.waitForTurn(brief().turnMs() * MS);
@@ -257,6 +262,33 @@ final class RetransmitTimer {
             repeat();
         } else {
             keepATimer();
+        }
+        if (state == State.REPORTING && givesWay()) {
+            stopReporting();
+        }
+    }
+
+    /** A withdrawal is never held back. */
+    private boolean givesWay() {
+        return briefing.spacingUs() > 0 && !withdraws();
+    }
+
+    private boolean withdraws() {
+        for (Lock lock : memory.locks()) {
+            if (lock.withdrawn()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Its samples ride on the frames that it is asked for, or wait for its next turn. */
+    private void stopReporting() {
+        state = hasLocks() ? State.WAITING : State.QUIET;
+        if (!outbox.isBusy() && hasLocks()) {
+            listenForOutcome();
+        } else if (!outbox.isBusy()) {
+            retryUs = spokeUs + jittered(briefing.spacingUs());
         }
     }
 
@@ -328,15 +360,14 @@ final class RetransmitTimer {
         }
         reported = newestReportable();
         reportedUs = board.uptimeUs();
-        boolean plain = staysQuiet || energyAccount.samplesCostTooMuch() || backlog.hasOnlyAHeartbeat();
+        boolean plain = staysQuiet || givesWay() || energyAccount.samplesCostTooMuch() || backlog.hasOnlyAHeartbeat();
         unprompted = true;
         outbox.speak(plain ? 1 : brief().reportCopies());
     }
 
     private void repeat() {
         tries++;
-        boolean withdraws = memory.locks().stream().anyMatch(Lock::withdrawn);
-        int most = state == State.REPORTING || withdraws ? QUICK_REPORTS : brief().asks();
+        int most = state == State.REPORTING || withdraws() ? QUICK_REPORTS : brief().asks();
         if (tries > (memory.backlog().hasOnlyAHeartbeat() ? 2 : most) || waits.isCongested()) {
             hurriedUs =
                     state == State.REPORTING && tries < SHORT_TRIES && !waits.isJammed() ? board.uptimeUs() : hurriedUs;
@@ -390,7 +421,7 @@ final class RetransmitTimer {
             ownListeningUntilUs = nowUs + listensUs;
             listenUntilUs = Math.max(listenUntilUs, ownListeningUntilUs);
             retryUs = nowUs + Math.max(listensUs, jittered(quietUs()));
-        } else if (state == State.REPORTING || memory.locks().stream().anyMatch(Lock::withdrawn)) {
+        } else if (state == State.REPORTING || withdraws()) {
             long waitUs =
                     brief().receiptMs() * MS + Math.max(0L, tries - 1L) * brief().napMs() * MS + queuesUs() * 5 / 4;
             retryUs = nowUs + (tries < 2 ? waitUs : jittered(waitUs + MS * tries * tries));
@@ -451,6 +482,9 @@ final class RetransmitTimer {
         if (savesOnReports()) {
             return reportedUs + COSTLY_SPACING_US;
         }
+        if (givesWay()) {
+            return spokeUs + briefing.spacingUs();
+        }
         boolean unanswered = state == State.QUIET && reported > memory.backlog().logged();
         return reportedUs + (unanswered && !mayHurry() ? SECOND : brief().spacingMs() * MS + 2 * queuesUs());
     }
@@ -474,6 +508,9 @@ final class RetransmitTimer {
         }
         if (savesOnReports() && !hasLocks()) {
             return 2 * COSTLY_SPACING_US;
+        }
+        if (givesWay() && !hasLocks()) {
+            return briefing.spacingUs();
         }
         mostUs *= !isCallable() && waitedUs > MINUTE ? 5 : 1;
         long usualUs = pressesForOutcome() ? QUIET_LOCKED_US : waits.pauseUs(300 * MS + waitedUs * 2 / 3, mostUs);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.rouse.platform.Loop;
 import org.rouse.wire.Brief;
+import org.rouse.wire.DeviceLife;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayLink;
 import org.rouse.wire.GatewayRadio;
@@ -107,15 +108,17 @@ public final class Air {
                         epoch,
                         frame.packer,
                         address -> frame.peerAt(address).hardwareId(),
-                        address -> markFor(frame.peerAt(address))),
+                        address -> markFor(frame, frame.peerAt(address))),
                 hardwareIds,
                 frame.hops(),
                 TRIES_FOR_THE_CHANNEL,
                 sent);
     }
 
-    private int markFor(Peer peer) {
-        return peer.mark.next(link, peer.hardwareId(), peer.retryBackoff().isSilent(), peer.parts().length > 0);
+    private int markFor(OutgoingFrame frame, Peer peer) {
+        return frame.blank.contains(peer)
+                ? DeviceLife.UNMARKED
+                : peer.mark.next(link, peer.hardwareId(), peer.retryBackoff().isSilent(), peer.parts().length > 0);
     }
 
     private void hand(Frame frame, List<Long> hardwareIds, int hops, int tries, Sent sent) {

@@ -24,15 +24,11 @@ final class AttendPace {
     private long unusedUs;
     private long bookedUs;
 
-    /** A part has come for the device. */
+    /** A part has come for the device, which a slow pace could not vote on in time. If its rounds fail, its shard rations them. */
     void wanted(long nowUs) {
+        unusedUs = 0;
         usualGapUs += (Math.min(nowUs - wantedUs, 3 * BUSY_BELOW_US) - usualGapUs) / 4;
         wantedUs = nowUs;
-    }
-
-    /** It has voted on a part. If that fails, its shard rations it. */
-    void voted() {
-        unusedUs = 0;
     }
 
     /** The device has agreed to stay attentive for so much longer. */

@@ -284,7 +284,9 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         endJam(nowUs);
         int incarnation = received.incarnation();
         peer.spoken.heard = link.versionOf(peer.hardwareId());
-        peer.mark.heard(received.mark());
+        if (incarnation != 0) {
+            peer.mark.heard(received.mark());
+        }
         peer.path().heard(hops, received.count());
         peer.staleIncarnation = incarnation < peer.incarnation ? incarnation : 0;
         passItsEpoch(peer, received.items());

@@ -28,6 +28,13 @@ public final class ListenWindows {
     /** A rule has two windows to meet each of its devices, and may have hundreds. */
     private static final double WINDOW_MISS = 0.000_1;
 
+    static final int ATTEND_FOR_MS = 12_000;
+    private static final int LONGEST_ATTEND_MS = 60_000;
+    private static final int RENEWAL_SLOTS = 10;
+
+    /** Enough for a round, and too little to put a renewal off. */
+    private static final long LEAST_PROMISED_US = 5_000_000;
+
     private static final int ATTEND_LISTEN_MS = 8;
     private static final int ATTEND_LISTEN_A_HOP_MS = 6;
 
@@ -50,6 +57,10 @@ public final class ListenWindows {
     private long doubtUs;
 
     private long windowUs;
+    private long learntUs;
+    /** Its attention ends between these two times, which an answer makes one. */
+    private long surelyUntilUs = Long.MIN_VALUE / 2;
+
     private long attentiveUntilUs = Long.MIN_VALUE / 2;
 
     ListenWindows(long periodUs, PathEstimate path) {
@@ -73,7 +84,32 @@ public final class ListenWindows {
 
     Downlink.Attend attend(int address, int forMs, boolean forSafety, long nowUs) {
         toldPeriodMs = pace.periodMs(forSafety, nowUs);
-        return new Downlink.Attend(address, forMs, toldPeriodMs, attendListenMs(), forSafety);
+        int lastsMs = isDeepSleeper() ? LONGEST_ATTEND_MS : Math.max(forMs, ATTEND_FOR_MS + reserveMs(toldPeriodMs));
+        if (surelyUntilUs > nowUs) {
+            // The device may hear this though no answer comes.
+            attentiveUntilUs = Math.max(attentiveUntilUs, nowUs + lastsMs * US_A_MS);
+            surelyUntilUs = Math.min(surelyUntilUs, nowUs + lastsMs * US_A_MS);
+        }
+        return new Downlink.Attend(address, lastsMs, toldPeriodMs, attendListenMs(), forSafety);
+    }
+
+    /**
+     * How long it can be counted on to stay attentive. The rest is kept for renewing that, which takes as many slots at a slow pace
+     * as at a quick one. A device that lapses is out of reach for a whole period.
+     */
+    long promisedUs(long nowUs) {
+        long leftUs = Math.max(0, surelyUntilUs - nowUs);
+        return Math.max(leftUs - reserveMs(attendPeriodMs) * US_A_MS, Math.min(leftUs, LEAST_PROMISED_US));
+    }
+
+    private int reserveMs(int periodMs) {
+        int ofSlowPaceMs = RENEWAL_SLOTS * Math.max(0, periodMs - AttendPace.CALM_PERIOD_MS);
+        return Math.max(ofSlowPaceMs, isDeepSleeper() ? LONGEST_ATTEND_MS / 3 : 0);
+    }
+
+    /** Its next window may be further off than it can be made to attend. */
+    private boolean isDeepSleeper() {
+        return periodUs > LONGEST_ATTEND_MS * US_A_MS;
     }
 
     /** Whether it listens more rarely than its use deserves. */
@@ -82,9 +118,11 @@ public final class ListenWindows {
     }
 
     void endAttention() {
+        surelyUntilUs = Long.MIN_VALUE / 2;
         attentiveUntilUs = Long.MIN_VALUE / 2;
     }
 
+    /** At the most. */
     public long attentiveForUs(long nowUs) {
         return Math.max(0, attentiveUntilUs - nowUs);
     }
@@ -166,8 +204,9 @@ public final class ListenWindows {
         return EARLY_US + (path.hops() - 1) * EARLY_A_HOP_US + Math.max(doubtUs, path.queuesUs());
     }
 
+    /** The two clocks part from the moment of the device's last word, whichever window that named. */
     private long driftUs(long atUs) {
-        return Math.abs(atUs - windowUs) / US_FOR_ONE_OF_DRIFT;
+        return Math.abs(atUs - learntUs) / US_FOR_ONE_OF_DRIFT;
     }
 
     private boolean sweeps(long periods) {
@@ -183,14 +222,16 @@ public final class ListenWindows {
     void learn(long saidUs, int windowInMs, int attentiveMs, boolean isPrompt) {
         long seemsUs = saidUs + windowInMs * US_A_MS;
         long laterUs = Math.floorMod(seemsUs - windowUs + periodUs / 2, periodUs) - periodUs / 2;
-        long driftUs = driftUs(seemsUs);
+        long driftUs = driftUs(saidUs);
         boolean agrees = known && Math.abs(laterUs) <= LONGEST_QUEUE_US + driftUs;
         windowUs = agrees ? seemsUs - Math.max(0, laterUs - driftUs) : seemsUs;
         doubtUs = !agrees ? LONGEST_QUEUE_US : isPrompt ? doubtUs / DOUBT_SHRINKS_BY : doubtUs;
         known = true;
-        pace.extended(Math.max(0, attentiveMs * US_A_MS - attentiveForUs(saidUs)), saidUs);
+        learntUs = saidUs;
+        pace.extended(Math.max(0, saidUs + attentiveMs * US_A_MS - Math.max(saidUs, surelyUntilUs)), saidUs);
         attendPeriodMs = toldPeriodMs;
         attentiveUntilUs = saidUs + attentiveMs * US_A_MS;
+        surelyUntilUs = attentiveUntilUs;
     }
 
     /** For a device that can be called if a window is missed, so that frames need not go early. */
@@ -198,8 +239,15 @@ public final class ListenWindows {
         doubtUs = 0;
     }
 
+    /** It has fallen silent. A sweep would take longer to find a deep sleeper than its attention lasts. */
+    void doubt(long nowUs) {
+        if (attentiveForUs(nowUs) == 0 || !isDeepSleeper()) {
+            forget();
+        }
+    }
+
     void forget() {
         known = false;
-        attentiveUntilUs = Long.MIN_VALUE / 2;
+        endAttention();
     }
 }

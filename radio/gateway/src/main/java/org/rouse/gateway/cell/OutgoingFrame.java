@@ -6,6 +6,7 @@ import org.rouse.messages.proto.Start;
 import org.rouse.wire.BareOutcome;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.DownlinkPacker;
+import org.rouse.wire.GatewayLink;
 import org.rouse.wire.Hints;
 
 /**
@@ -17,6 +18,10 @@ public final class OutgoingFrame {
 
     DownlinkPacker packer;
     final List<Peer> peers = new ArrayList<>();
+
+    /** Those whose joins it answers. A blank device has no mark. */
+    final List<Peer> blank = new ArrayList<>(0);
+
     private final int limitBytes;
     private final long nowUs;
     private int hops;
@@ -44,6 +49,11 @@ public final class OutgoingFrame {
         return hops;
     }
 
+    /** Whether its version of the protocol has {@link Downlink.Spacing}. */
+    public boolean hasSpacings() {
+        return packer.version() > GatewayLink.PREVIOUS_VERSION;
+    }
+
     public boolean canReach(Peer peer) {
         return isEmpty() || peer.radioVersion() == packer.version();
     }
@@ -53,6 +63,9 @@ public final class OutgoingFrame {
             return false;
         }
         peer.numbers.packed(item);
+        if (peer.isAnswerToJoin(item)) {
+            blank.add(peer);
+        }
         reach(peer);
         return true;
     }

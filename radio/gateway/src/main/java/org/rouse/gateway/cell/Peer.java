@@ -23,7 +23,6 @@ import org.rouse.wire.ShortUplink;
  * to its joining. It asks again for the last two, so they may be given up.
  */
 public final class Peer {
-    private static final int ATTEND_FOR_MS = 12_000;
 
     /** The shard repeats a probe about every five seconds, so this outlasts the next one. */
     static final long ATTENTIVE_ENOUGH_US = 6_000_000;
@@ -301,7 +300,8 @@ public final class Peer {
             errands.add(
                     pings
                             ? new Downlink.Ping(address())
-                            : listenWindows.attend(address(), ATTEND_FOR_MS, nowUs < urgentUntilUs, nowUs));
+                            : listenWindows.attend(
+                                    address(), ListenWindows.ATTEND_FOR_MS, nowUs < urgentUntilUs, nowUs));
         }
         return errands;
     }
@@ -330,7 +330,7 @@ public final class Peer {
             if (!hearsCalls()) {
                 // Its phase may be wrong. Tries that were paced would never find the right one; sweeps have their own
                 // pace.
-                listenWindows.forget();
+                listenWindows.doubt(nowUs);
                 retryBackoff.unpace();
             }
         }
@@ -396,6 +396,13 @@ public final class Peer {
         spec = next;
         hearsCalls = next.getOnDemand();
         offerWaste.allow(next.getAllowanceUa());
+    }
+
+    /** A piece may be of a prepare too. */
+    boolean isAnswerToJoin(Downlink item) {
+        return item instanceof Downlink.Challenge
+                || item instanceof Downlink.Welcome
+                || (item instanceof Downlink.Fragment && reply.contains(item));
     }
 
     /** Replaces any earlier answer to a join, or to a frame of an old incarnation. */

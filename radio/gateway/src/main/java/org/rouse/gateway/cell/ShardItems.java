@@ -244,7 +244,7 @@ final class ShardItems {
     }
 
     private static void probe(Peer peer, Effort effort, long nowUs) {
-        long attentiveUs = peer.listenWindows().attentiveForUs(nowUs);
+        long attentiveUs = peer.listenWindows().promisedUs(nowUs);
         if (peer.hearsCalls() && nowUs - peer.heardUs < JUST_HEARD_US && !effort.getWantsAFrame()) {
             peer.tell(peer.item().setReachableMs(0));
             return;

@@ -25,10 +25,9 @@ final class SpokenMark {
         life = logged;
     }
 
-    /** The welcome itself goes unmarked, as the join came. */
     void welcomed(DeviceLife logged) {
         life = logged;
-        heard = DeviceLife.UNMARKED;
+        heard = null;
     }
 
     void heard(int mark) {

@@ -159,7 +159,6 @@ final class UplinkItems {
             }
             passed.setWaitedMs(isOurs ? (int) (part.sentAfterUs() / 1_000) : 0);
             part.enter(Stage.VOTED, nowUs);
-            peer.listenWindows().pace.voted();
         }
         if (part != null && locked) {
             part.heardLocked(vote, false);
@@ -190,7 +189,9 @@ final class UplinkItems {
         peer.learnWindows(nowUs, pong.windowInMs(), pong.attentiveMs(), true);
         if (!peer.hearsCalls() && pong.attentiveMs() > 0) {
             peer.probedUntilUs = Long.MIN_VALUE;
-            peer.tell(peer.item().setReachableMs(pong.attentiveMs()));
+            long promisedUs =
+                    peer.listenWindows().promisedUs(nowUs - peer.path().crossingUs());
+            peer.tell(peer.item().setReachableMs((int) (promisedUs / 1_000)));
         } else if (!peer.hearsCalls() && pong.spent() && peer.isProbed(nowUs)) {
             peer.probedUntilUs = Long.MIN_VALUE;
             peer.tell(peer.item().setVote(Vote.newBuilder().setAnswer(Vote.Answer.BUDGET)));

@@ -41,13 +41,16 @@ final class AnswerRequester {
     /** The same where each takes up a slot. */
     private static final double LIKELY_RESERVED_ANSWERS = 2.4;
 
+    /** The same in a crowd, where some device always has such bad luck, and a frame for it takes the time of several answers. */
+    private static final double LIKELY_CROWD_ANSWERS = 5.5;
+
     /** A locked device that is called is taken to listen for no longer than this. */
     private static final int LOCKED_LISTENS_MS = 500;
 
     /** A device whose vote is still wanted after so many unasked ones has guessed its part wrong. */
     private static final int MOST_READIES = 2;
 
-    private static final int CROWD_TRIES = 12;
+    private static final int CROWD_TRIES = 20;
     private static final long CROWD_MARGIN_US_A_HOP = 20_000;
     private static final int DOUBTFUL_TRIES = 32;
     private static final double BUSY_LOAD = 0.5;
@@ -242,7 +245,7 @@ final class AnswerRequester {
             return false;
         }
         if (isAskedByCalls(nowUs)) {
-            return true;
+            return contact.channel.isReserved() || !missingAnswer.awaitsAnswer();
         }
         double useful = missingAnswer.asleep() + (repeats(nowUs) ? missingAnswer.listensAt(nowUs + MARGIN_US) : 0);
         // Those of a crowd are many, and those of no haste cost a call to themselves.
@@ -256,9 +259,10 @@ final class AnswerRequester {
         return callServes && contact.brief().answersCalls();
     }
 
-    /** Whether calls alone are to draw its answer, and draw it again, since a frame would take the slots of others. */
+    /** Whether calls alone are to draw its answer, and draw it again, since a frame would take the time of others' answers. */
     boolean isAskedByCalls(long nowUs) {
-        return contact.channel.isReserved()
+        return (contact.channel.isReserved()
+                        || (ofCrowd && contact.channel.timing().slowerCallUs() == 0))
                 && contact.channel.devicesAsked() > FEW_DEVICES
                 && answersAtCall()
                 && contact.brief().repeatsAtCalls()
@@ -340,11 +344,10 @@ final class AnswerRequester {
 
     /** The hints for its prepares in this frame. */
     Hints hints(Part part, boolean inCrowd, long nowUs) {
-        boolean hot = usageRate.isHot(nowUs);
         boolean presses = part.isSafety()
                 && peer.retryBackoff().tries() > 2 * QUICK_TRIES
                 && contact.channel.timing().contention() == 0;
-        int restsAfterMs = !peer.hearsCalls() && !inCrowd ? 0 : inCrowd ? 64 : hot || part.isKept() ? 24 : 0;
+        int restsAfterMs = restsAfterMs(part, inCrowd, nowUs);
         hints = new Hints(
                 part.isSafety(),
                 isOneOfMany() || contact.channel.isReserved()
@@ -353,6 +356,14 @@ final class AnswerRequester {
                 restsAfterMs);
         toldToRest = restsAfterMs > 0;
         return hints;
+    }
+
+    /** One that has been told to rest no longer repeats a lost vote at a call, which a far path often needs. */
+    private int restsAfterMs(Part part, boolean inCrowd, long nowUs) {
+        if (inCrowd) {
+            return peer.hearsCalls() && !part.isRefresh() && contact.brief().asks() == 0 && contact.hops() > 2 ? 0 : 64;
+        }
+        return peer.hearsCalls() && (usageRate.isHot(nowUs) || part.isKept()) ? 24 : 0;
     }
 
     /** The first hop of a frame that wants an answer is over. */
@@ -487,12 +498,7 @@ final class AnswerRequester {
         partsAsked = 0;
         hasItems = false;
         // A device that cannot guess its part says nothing at a call, whatever its brief.
-        int tries = peer.retryBackoff().tries();
-        callServes = contact.channel.isReserved()
-                ? reservedCallServes(tries)
-                : tries < 2 * QUICK_TRIES
-                        || (tries * Math.max(0.25, contact.delivery() * contact.delivery()) < LIKELY_ANSWERS
-                                && contact.channel.timing().contention() == 0);
+        callServes = mayAnswerCalls();
         ofWide = false;
         ofCrowd = false;
         refreshes = false;
@@ -550,10 +556,17 @@ final class AnswerRequester {
         }
     }
 
-    private boolean reservedCallServes(int tries) {
-        double share = Channel.slotShare(peer.path());
-        return readiesHeard < MOST_READIES
-                && (tries < 2 * QUICK_TRIES || tries * Math.max(0.25, share * share) < LIKELY_RESERVED_ANSWERS);
+    private boolean mayAnswerCalls() {
+        int tries = peer.retryBackoff().tries();
+        boolean reserved = contact.channel.isReserved();
+        if (reserved && readiesHeard >= MOST_READIES) {
+            return false;
+        }
+        double share = reserved ? Channel.slotShare(peer.path()) : contact.delivery();
+        double likely = ofCrowd ? LIKELY_CROWD_ANSWERS : reserved ? LIKELY_RESERVED_ANSWERS : LIKELY_ANSWERS;
+        return tries < 2 * QUICK_TRIES
+                || (tries * Math.max(0.25, share * share) < likely
+                        && (reserved || contact.channel.timing().contention() == 0));
     }
 
     /** On a quiet channel a silent device's tries follow one another anyway. */

@@ -43,6 +43,7 @@ final class Channel {
 
     final BurstDetector burstDetector = new BurstDetector();
     final Reservations reservations = new Reservations();
+    final ReportRation reportRation = new ReportRation();
     private final Air air;
     private final Tuning tuning;
     private int step;
@@ -159,7 +160,7 @@ final class Channel {
         return devicesAsked;
     }
 
-    void setAsked(List<Contact> asked) {
+    void setAsked(List<Contact> asked, List<Contact> told) {
         devicesAsked = asked.size();
         int answers = 0;
         votesAwaitedUs = 0;
@@ -170,6 +171,10 @@ final class Channel {
                 votesAwaitedUs += contact.answerUs() / contact.delivery();
                 farVotesAwaited |= contact.hops() > 2;
             }
+        }
+        // The copies of a crowd's outcome would otherwise keep as far apart as the rush's losses suggest.
+        for (Contact contact : told) {
+            answers += contact.outcomeSender.isOfCrowd() ? 1 : 0;
         }
         inRush = answers >= (inRush ? RUSH_ANSWERS / 2 : RUSH_ANSWERS);
     }

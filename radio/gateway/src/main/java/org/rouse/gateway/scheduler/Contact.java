@@ -44,6 +44,11 @@ final class Contact {
     long reachedInCall;
     long packedInFrame;
 
+    /** Its state in the {@link ReportRation}. */
+    long reportedUs = LONG_AGO;
+
+    boolean lacksSpacing;
+
     private boolean awaitsOutcome;
 
     /** The transaction that it was last asked for, or that its report most likely set off. */

@@ -82,6 +82,7 @@ final class FrameDraft {
         if (contact.peer.hasReplies()) {
             contact.peer.packReplies(frame, contact.briefer.copies(contact.knobs(), TuningParameter.REPORT_MISS));
         } else if (contact.outcomeSender.pack(frame, false, false, handedUs)) {
+            space(contact);
             brief(contact, contact.toldDelivery());
             contact.outcomeSender.sent(handedUs, own);
             contact.answerRequester.dismissed(handedUs + contact.leadUs());
@@ -124,6 +125,9 @@ final class FrameDraft {
         if (told) {
             contact.outcomeSender.sent(handedUs, false);
         }
+        if (told || asks) {
+            space(contact);
+        }
         if (asks) {
             // A brief would make each of a window's many tries twice as long.
             if (prepares || !contact.answerRequester.isOnlyChance(handedUs)) {
@@ -153,7 +157,7 @@ final class FrameDraft {
                 var forAll = new Downlink.Attend(
                         Downlink.EVERYONE, attend.forMs(), attend.periodMs(), attend.listenMs(), attend.safety());
                 sharedAttend = sharedAttend == null && frame.add(contact.peer, forAll) ? forAll : sharedAttend;
-                if (!forAll.equals(sharedAttend)) {
+                if (sharedAttend == null || !serves(sharedAttend, forAll)) {
                     return;
                 }
             } else if (first || !(item instanceof Downlink.Floor)) {
@@ -162,6 +166,14 @@ final class FrameDraft {
         }
         frame.reach(contact.peer);
         turnsUs.put(contact, 0L);
+    }
+
+    /** A nearer device may listen for as long as a farther one needs. */
+    private static boolean serves(Downlink.Attend shared, Downlink.Attend wanted) {
+        return shared.listenMs() >= wanted.listenMs()
+                && shared.forMs() == wanted.forMs()
+                && shared.periodMs() == wanted.periodMs()
+                && shared.safety() == wanted.safety();
     }
 
     /** The frame's first hop is over, so the time of its answers can be told. */
@@ -217,6 +229,14 @@ final class FrameDraft {
 
     private boolean packErrands(Peer peer) {
         return peer.hasErrand(handedUs) && peer.errands(handedUs).stream().allMatch(item -> frame.add(peer, item));
+    }
+
+    private void space(Contact contact) {
+        long spacingUs = channel.reportRation.spacingUs();
+        if (spacingUs > 0 && contact.lacksSpacing && frame.hasSpacings()) {
+            Peer peer = contact.peer;
+            contact.lacksSpacing = !frame.add(peer, new Downlink.Spacing(peer.address(), (int) (spacingUs / 1_000)));
+        }
     }
 
     /** The floor goes with the first, since a device honours short outcomes only once it has heard a whole number. */

@@ -30,6 +30,9 @@ final class Framer {
     private static final Comparator<Contact> LEAST_TOLD =
             Comparator.comparingDouble(contact -> contact.peer.hasReplies() ? -1 : -contact.outcomeSender.missed());
 
+    private static final Comparator<Contact> FARTHEST_FIRST =
+            Comparator.comparingInt(Contact::hops).reversed();
+
     private final Loop loop;
     private final Air air;
     private final Channel channel;
@@ -140,16 +143,22 @@ final class Framer {
         return may;
     }
 
+    /** An overdue poll passes older votes, whose firings have no time limit. */
     private @Nullable Contact firstStarved(List<Contact> asked, long nowUs) {
         if (nowUs - starvedWentUs < STARVED_GO_EVERY_US || channel.losesToCollisions()) {
             return null;
         }
+        Contact first = null;
         for (Contact contact : asked) {
-            if (contact.answerRequester.isStarved(nowUs)) {
-                return contact;
+            boolean pressed = RightOfWay.isPressed(contact);
+            if ((pressed || first == null) && contact.answerRequester.isStarved(nowUs)) {
+                if (pressed || contact.answerRequester.rank() == Rank.SAFETY) {
+                    return contact;
+                }
+                first = contact;
             }
         }
-        return null;
+        return first;
     }
 
     /** Whether this frame is only to seek, for {@code safety}. Other work gets one frame in every few. */
@@ -169,6 +178,7 @@ final class Framer {
             // A phase may be off by more than such a window, and one more addressee costs nothing.
             asked.stream()
                     .filter(contact -> ShortWindows.isSoughtForSafety(contact, nowUs))
+                    .sorted(FARTHEST_FIRST)
                     .forEach(draft::seek);
             return;
         }

@@ -92,6 +92,9 @@ public final class Scheduler implements RadioPolicy {
             reportAgeUs = Math.min(sample.ms(), OLDEST_REPORT_MS) * 1_000;
             reportedUs = nowUs;
             reporter = contact;
+            if (!peer.isUrgent()) {
+                channel.reportRation.reported(contact, nowUs);
+            }
         }
         channel.burstDetector.lost(peer.path().lostBeforeNewest(), contact.delivery());
         if (WakeCaller.answeredOnlyToItsName(contact) && !channel.isCongested(nowUs)) {
@@ -165,7 +168,7 @@ public final class Scheduler implements RadioPolicy {
         }
         asked.sort(AnswerRequester.ORDER);
         RightOfWay.pressOverduePolls(asked);
-        channel.setAsked(asked);
+        channel.setAsked(asked, told);
         markCrowds();
         offerNaps(nowUs);
         rightOfWay.enforce(asked, told, channel.load(), nowUs);

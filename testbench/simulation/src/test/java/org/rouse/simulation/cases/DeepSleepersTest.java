@@ -1,0 +1,44 @@
+package org.rouse.simulation.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Valves with no wake-up receiver, whose windows are minutes apart. */
+class DeepSleepersTest {
+    private static final int MATCH_S = 10;
+
+    private final Stage stage;
+
+    DeepSleepersTest(@TempDir Path folder) {
+        stage = new Stage(folder);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "8, 300, 2, 0.2, 1",
+        "8, 300, 2, 0.2, 2",
+        "20, 300, 2, 0.1, 3",
+        "20, 300, 3, 0.2, 4",
+        "8, 900, 3, 0.2, 5"
+    })
+    void aMatchThatLastsTwoWakePeriodsIsServed(int valves, int periodS, int hops, double loss, long seed) {
+        ward(valves, periodS, hops, loss, seed).sample(MATCH_S * 1_000, "a/stat", 15, "");
+
+        Played played = stage.play(MATCH_S + 2L * periodS);
+
+        assertThat(played.commits("heat")).hasSize(1);
+    }
+
+    private Stage ward(int valves, int periodS, int hops, double loss, long seed) {
+        stage.radio(seed, "").path(hops, loss).device("a/stat", "sensor", "21");
+        stage.withoutWakeReceiver().wakePeriodS(periodS);
+        for (int valve = 0; valve < valves; valve++) {
+            stage.actuators("a/valve-" + valve);
+        }
+        return stage.rules("rule heat; when; rd a/stat (\"v\", < 18); do; put a/valve-* (\"v\", 100); end");
+    }
+}
