@@ -24,11 +24,15 @@ final class AttendPace {
     private long unusedUs;
     private long bookedUs;
 
-    /** A part has come for the device, which a slow pace could not vote on in time. If its rounds fail, its shard rations them. */
+    /** A part has come for the device. */
     void wanted(long nowUs) {
-        unusedUs = 0;
         usualGapUs += (Math.min(nowUs - wantedUs, 3 * BUSY_BELOW_US) - usualGapUs) / 4;
         wantedUs = nowUs;
+    }
+
+    /** A part has been sent to it, and may need more tries than a slow pace gives. If its round fails, its shard rations it. */
+    void asked() {
+        unusedUs = 0;
     }
 
     /** The device has agreed to stay attentive for so much longer. */

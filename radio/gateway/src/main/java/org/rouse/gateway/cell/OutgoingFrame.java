@@ -80,7 +80,11 @@ public final class OutgoingFrame {
 
     /** A long prepare goes in pieces, from the one that did not fit last time. True once the last is in. */
     public boolean addPrepare(Peer peer, Part part, Hints hints) {
-        return part.packPrepare(peer.floor, hints, item -> add(peer, item));
+        boolean whole = part.packPrepare(peer.floor, hints, item -> add(peer, item));
+        if (whole) {
+            peer.listenWindows().pace.asked();
+        }
+        return whole;
     }
 
     public boolean addOutcome(Peer peer, Part part, Downlink.Ack ack) {

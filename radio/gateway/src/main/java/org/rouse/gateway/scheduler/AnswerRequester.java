@@ -262,7 +262,7 @@ final class AnswerRequester {
     /** Whether calls alone are to draw its answer, and draw it again, since a frame would take the time of others' answers. */
     boolean isAskedByCalls(long nowUs) {
         return (contact.channel.isReserved()
-                        || (ofCrowd && contact.channel.timing().slowerCallUs() == 0))
+                        || (ofCrowd && isFar() && contact.channel.timing().slowerCallUs() == 0))
                 && contact.channel.devicesAsked() > FEW_DEVICES
                 && answersAtCall()
                 && contact.brief().repeatsAtCalls()
@@ -361,9 +361,14 @@ final class AnswerRequester {
     /** One that has been told to rest no longer repeats a lost vote at a call, which a far path often needs. */
     private int restsAfterMs(Part part, boolean inCrowd, long nowUs) {
         if (inCrowd) {
-            return peer.hearsCalls() && !part.isRefresh() && contact.brief().asks() == 0 && contact.hops() > 2 ? 0 : 64;
+            return peer.hearsCalls() && !part.isRefresh() && contact.brief().asks() == 0 && isFar() ? 0 : 64;
         }
         return peer.hearsCalls() && (usageRate.isHot(nowUs) || part.isKept()) ? 24 : 0;
+    }
+
+    /** Its answers then fill the data channel about as soon as its calls fill the wake channel. */
+    private boolean isFar() {
+        return contact.hops() > 2;
     }
 
     /** The first hop of a frame that wants an answer is over. */

@@ -55,7 +55,7 @@ class SwampedCellTest {
             strings = {
                 "do: kill, target: gateway a/gw",
                 "do: kill, target: leader a",
-                "do: kill, target: device a/door-1*/reader"
+                "do: kill, target: device a/door-1*/latch"
             })
     void aFaultInTheSurgeBreaksNoPromiseAndLosesNoBadge(String fault) {
         swamp(4, "duplicate: 0.02\n");
