@@ -95,7 +95,11 @@ class AuditStoreTest {
             given.add(new WeakReference<>(record));
             lone.apply(List.of(record));
         }
-        System.gc();
+        // The JVM skips a collection while another test's thread is in native code that pins an array.
+        WeakReference<Object> garbage = new WeakReference<>(new Object());
+        while (garbage.get() != null) {
+            System.gc();
+        }
 
         long bytes = given.stream()
                 .flatMap(kept -> Stream.ofNullable(kept.get()))
