@@ -17,3 +17,6 @@ A timed rule on one bag logs its past for as long as the edit can matter. A rule
 The squeeze, `hasLostItsPlace` and the side table are gone. The table also held the own time of a step that follows a guessed one. That is now a logged field of the step, so a failover keeps it too.
 
 **Check.** `soak --rooms`, seeds 1 to 1,500: every promise held before and after, with 10,937 commits both times, and 4,481 and 4,479 aborts.
+
+**A wrong guess.** That sweep was taken to show that the records' doubts were right too. `HiddenMatchesTest` showed otherwise: a match that rests on how a healthy line stood before the edit named that line as unheard.
+It now names the line that came late. A match that goes on past the edit is sure from there.

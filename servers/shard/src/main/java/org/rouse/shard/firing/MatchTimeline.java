@@ -220,6 +220,15 @@ final class MatchTimeline {
         return Math.max(beganUs(match), startUs);
     }
 
+    long startUs() {
+        return startUs;
+    }
+
+    /** Whether the line has a step at this time that happened before the rule's edit, and was heard of after it. */
+    boolean stepsBeforeItsRule(LineHistory track, long atUs) {
+        return atUs > LineHistory.EVER_US && atUs < startUs && track.stepsAt(atUs);
+    }
+
     boolean beganBeforeItsRule(Match match) {
         return beganUs(match) < startUs;
     }

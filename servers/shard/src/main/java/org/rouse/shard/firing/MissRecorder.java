@@ -213,6 +213,8 @@ final class MissRecorder {
             Long crossedWallUs = history.crossedWallUs(match);
             List<String> prolonging = mayProlong(match);
             List<String> joined = joinedTooLate(match);
+            List<String> lateForTheEdit = bagsOf(track -> timeline.stepsBeforeItsRule(track, match.beginUs())
+                    || timeline.stepsBeforeItsRule(track, match.endUs()));
             if (!isSure && !unheard.isEmpty()) {
                 lacksAnswers("", unheard, needsRecord);
             } else if (!prolonging.isEmpty()) {
@@ -224,12 +226,11 @@ final class MissRecorder {
                 failures.mayHaveMissed(rule, why, joined, needsRecord);
             } else if (!isSure && crossedWallUs != null) {
                 mayHaveRunOut(crossedWallUs, bagsOf(track -> track.isBlindAt(match.endUs() - 1)), needsRecord);
+            } else if (!isSure && !lateForTheEdit.isEmpty()) {
+                failures.mayHaveMissed(rule, "readings from before its edit came late", lateForTheEdit, needsRecord);
             } else if (!isSure && isSqueezed(match)) {
                 List<String> guessed = bagsOf(track -> track.stepsAt(match.beginUs()));
-                String why = timeline.beganBeforeItsRule(match)
-                        ? "readings from before its edit came late"
-                        : "a power cut lost the age of a reading";
-                failures.mayHaveMissed(rule, why, guessed, needsRecord);
+                failures.mayHaveMissed(rule, "a power cut lost the age of a reading", guessed, needsRecord);
             } else if (!isSure) {
                 List<String> unknown = bagsOf(track -> track.isBlindAt(match.beginUs() - 1)
                         || track.isBlindAt(match.endUs())
@@ -281,6 +282,10 @@ final class MissRecorder {
     private boolean surelyLasted(Match match) {
         boolean anyLengthWillDo = history.isInheritedDebt(match);
         NavigableSet<Long> times = timeline.truth.times(match.beginUs(), match.endUs());
+        if (match.contains(timeline.startUs())) {
+            // An edited rule has seen every line since then.
+            times.add(timeline.startUs());
+        }
         Long sinceUs = null;
         for (long atUs : times) {
             long untilUs = Objects.requireNonNullElse(times.higher(atUs), match.endUs());

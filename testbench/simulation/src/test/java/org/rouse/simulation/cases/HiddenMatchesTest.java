@@ -82,9 +82,14 @@ class HiddenMatchesTest {
 
     @Test
     void aLateValueThatJoinsReadingsWhichWereCrowdedOutIsOnRecord() {
-        Played played = crowdedOut().playUnjudged(70);
+        Played played = crowdedOut(600).playUnjudged(70);
 
         assertThat(stories(played)).contains("may have missed [a/y]");
+    }
+
+    @Test
+    void aLateValueThatJoinsAHundredReadingsHasARecordForEachMatch() {
+        assertThat(stories(crowdedOut(100).playUnjudged(70))).hasSize(50).containsOnly("missed");
     }
 
     @Test
@@ -157,6 +162,30 @@ class HiddenMatchesTest {
     }
 
     @Test
+    void aMatchThatAnEditFindsAndALateReadingEndsBlamesTheLateSensor() {
+        Stage stage = room("; rd a/x (\"v\", > 0); none a/y (\"v\", > 0)")
+                .fault("at: 8s, do: jam, target: device a/y, for: 32s")
+                .sample(12_000, "a/y", 1, "")
+                .sample(30_000, "a/x", 1, "");
+        forget(stage, 36_000, Forgetting.EDIT);
+
+        assertThat(stories(stage.play(100))).noneMatch(story -> story.contains("a/x") || story.equals("committed"));
+    }
+
+    @Test
+    void aLateMatchThatLastsThroughAnEditIsSurelyMissed() {
+        Stage stage = room("; rd a/x (\"v\", > 0); rd a/y (\"v\", > 0)")
+                .fault("at: 8s, do: jam, target: device a/y, for: 37s")
+                .sample(12_000, "a/y", 1, "")
+                .sample(30_000, "a/x", 1, "")
+                .sample(41_000, "a/y", 0, "");
+        forget(stage, 36_000, Forgetting.EDIT);
+
+        // The edited rule does not know how x stood before it came to fit, so it also doubts that time.
+        assertThat(stories(stage.play(100))).containsExactly("may have missed [a/y]", "missed");
+    }
+
+    @Test
     void aDebtFromBeforeAnEditOutlastsAFailoverWhileItsVerdictWaits() {
         Stage stage = room("for 4s; rd a/x (\"v\", > 0); none a/y (\"v\", > 0)")
                 .fault("at: 8s, do: jam, target: device a/y, for: 32s")
@@ -170,14 +199,14 @@ class HiddenMatchesTest {
         assertThat(alarms.join()).contains("missed purge");
     }
 
-    /** The sensor x changes a hundred times, while the value of y that half of them equal goes unheard. */
-    private Stage crowdedOut() {
+    /** The sensor x changes so many times, while the value of y that half of them equal goes unheard. */
+    private Stage crowdedOut(int changes) {
         Stage stage = room("; rd a/x (\"v\", ?v > 0); rd a/y (\"v\", ?v)")
                 .fault("at: 5s, do: jam, target: device a/y, for: 35s")
                 .sample(6_000, "a/y", 1, "")
                 .sample(36_000, "a/y", 0, "");
-        for (int change = 1; change <= 100; change++) {
-            stage.sample(8_000 + 250L * change, "a/x", change % 2, "");
+        for (int change = 1; change <= changes; change++) {
+            stage.sample(8_000 + 25_000L * change / changes, "a/x", change % 2, "");
         }
         return stage;
     }

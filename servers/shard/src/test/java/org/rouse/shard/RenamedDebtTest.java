@@ -1,0 +1,61 @@
+package org.rouse.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.rules.RuleText;
+import org.rouse.shard.state.Hashes;
+
+/** A rule that owes a firing is renamed together with a bag of another building, whose copy comes later. */
+class RenamedDebtTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMatchThatLastsFiresWithoutAnAlarm(boolean failsOver) {
+        TestCampus campus = renamed(0, failsOver);
+
+        assertThat(campus.outcomes("after")).containsExactly(Outcome.COMMITTED);
+        assertThat(campus.alarms("a")).noneMatch(alarm -> alarm.startsWith("missed"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMatchThatHasEndedIsMissed(boolean failsOver) {
+        TestCampus campus = renamed(1, failsOver);
+
+        assertThat(campus.outcomes("after")).doesNotContain(Outcome.COMMITTED);
+        assertThat(campus.alarms("a")).contains("missed after");
+    }
+
+    private static TestCampus renamed(int wanted, boolean failsOver) {
+        String before = rule("before", "b/tokens (_)");
+        String after = rule("after", "b/count (\"n\", " + wanted + ")");
+        TestCampus campus = new TestCampus(before);
+        campus.gateway("a").mute.add("a/fan");
+        campus.submit("put a/store (1)");
+        campus.pass(500);
+        BuildingPlan.Builder plan = BuildingPlan.newBuilder().addRules(after);
+        plan.getInheritanceBuilder()
+                .setFromVersion(1)
+                .addRulesBuilder()
+                .setFrom(Hashes.of(before))
+                .setTo(Hashes.of(after));
+        campus.installWith("a", plan);
+        campus.pass(500);
+        if (failsOver) {
+            campus.log("a").electAnother();
+        }
+        campus.gateway("a").mute.clear();
+        campus.pass(1_000);
+        campus.installWith("b", BuildingPlan.newBuilder().addFollowedBags("b/count"));
+        campus.pass(5_000);
+        return campus;
+    }
+
+    private static String rule(String name, String far) {
+        return RuleText.print(RuleText.parseRule("rule " + name + "; priority safety; when; rd a/store (1); rd " + far
+                + "; do; put a/fan (\"v\", 1); end"));
+    }
+}
