@@ -7,10 +7,12 @@ import static org.rouse.simulation.cases.HeldOutputTest.lines;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordLine;
+import org.rouse.verification.Verifier;
 
 /** A pump's start waits for a lamp's vote, and meanwhile an exempt rule shuts the pump's valve. */
 class OvertakenByExemptTest {
@@ -86,6 +88,44 @@ class OvertakenByExemptTest {
         assertThat(played.lines("a/pump", DeviceLine.Event.ACT))
                 .singleElement()
                 .matches(start -> start.atUs() > 12_000_000);
+    }
+
+    /** {@code -Drouse.overtaken.seeds=N} runs more. */
+    @Test
+    void everyCheckHoldsWheneverTheLeakAndTheFaultsCome() {
+        int withheld = 0;
+        for (int seed = 0; seed < Integer.getInteger("rouse.overtaken.seeds", 16); seed++) {
+            Random random = new Random(seed * 7919L);
+            String pump = List.of("put a/pump ('v', 80)", "hold a/pump ('v', 80)", "hold a/pump ('v', 80) for 5s")
+                    .get(random.nextInt(3));
+            String start = List.of(
+                            "%s",
+                            "%s; then; put a/sign ('v', 1)", "put a/sign ('v', 1); %s", "put a/sign ('v', 1); then; %s")
+                    .get(random.nextInt(4))
+                    .formatted(pump + "; put b/lamp ('v', 1)");
+            int leakMs = 3_000 + random.nextInt(1_200);
+            Stage stage = plant("b", "b/lamp", start)
+                    .fault((start.contains("then; " + pump) ? "when: decided start" : "at: 2900ms")
+                            + ", do: jam, target: device b/lamp, for: 1500ms")
+                    .sample(3_000, "b/switch", 1, "")
+                    .sample(leakMs, "a/leak", 1, "")
+                    .request(4_000 + random.nextInt(8_000), "reopen", SAFETY, lines("put a/valve ('v', 50)"));
+            delayWordToTheHome(stage, leakMs - random.nextInt(200), random.nextInt(3_000));
+            // The record does not show the delay, so it has to end well within the limits that the checks set.
+            stage.at(8_000, campus -> campus.network().meddle((from, mailbox) -> List.of(0L)));
+            if (random.nextBoolean()) {
+                stage.fault("at: %dms, do: kill, target: leader %s, for: 3s"
+                        .formatted(leakMs + random.nextInt(2_000), random.nextInt(4) == 0 ? "b" : "a"));
+            }
+
+            Played played = stage.playUnjudged(45);
+
+            assertThat(Verifier.verify(played.scenario(), played.record()).violations())
+                    .as("seed %d", seed)
+                    .isEmpty();
+            withheld += played.record().extras(RecordLine.Withheld.class).size();
+        }
+        assertThat(withheld).isPositive();
     }
 
     private static void delayWordToTheHome(Stage stage, long fromMs, long byMs) {
