@@ -8,10 +8,14 @@ import static org.rouse.simulation.cases.HeldOutputTest.lines;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordLine;
+import org.rouse.record.RunRecord;
 import org.rouse.verification.Verifier;
 
 /** A pump's start waits for a lamp's vote, and meanwhile an exempt rule shuts the pump's valve. */
@@ -88,6 +92,39 @@ class OvertakenByExemptTest {
         assertThat(played.lines("a/pump", DeviceLine.Event.ACT))
                 .singleElement()
                 .matches(start -> start.atUs() > 12_000_000);
+    }
+
+    @Test
+    void theChecksAcceptAWithheldPartOnlyWithItsCauseAndItsAlarm() {
+        Stage stage = stage("b", "b/lamp");
+        delayWordToTheHome(stage, 3_400, 2_000);
+        Played played = stage.play(15);
+
+        assertThat(violationsWithout(played, RecordLine.Withheld.class::isInstance))
+                .contains("never applied");
+        assertThat(violationsWithout(played, line -> line instanceof Attempt attempt && "shut".equals(attempt.rule())))
+                .contains("withheld for no exempt rule");
+        assertThat(violationsWithout(
+                        played,
+                        line -> line instanceof RecordLine.Bag bag && bag.bag().equals("a/:alarms"),
+                        new RecordLine.Bag("a/:alarms", List.of())))
+                .contains("withheld, and no alarm says so");
+    }
+
+    private static String violationsWithout(Played played, Predicate<RecordLine> gone, RecordLine.Bag... added) {
+        RunRecord whole = played.record();
+        RunRecord rest = new RunRecord(
+                whole.run(),
+                whole.uncertaintyUs(),
+                whole.devices(),
+                whole.transactions().stream().filter(gone.negate()).toList(),
+                whole.answers(),
+                Stream.concat(whole.bags().stream().filter(gone.negate()), Stream.of(added))
+                        .toList(),
+                whole.energy(),
+                whole.faults(),
+                whole.extras().stream().filter(gone.negate()).toList());
+        return Verifier.verify(played.scenario(), rest).violations().toString();
     }
 
     /** {@code -Drouse.overtaken.seeds=N} runs more. */
