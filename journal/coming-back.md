@@ -62,3 +62,20 @@ The one run after the roster's changes had the busy host, and gaps of 331 to 473
 On four busy cores, 324 of 1,000 new buildings split their first vote, since the first founder's head start had run out before it got to them, and each further term took about 10 s.
 While the nodes lag, the others now leave it their first chance, and it no longer begins a new trial at every tick. With two cores for each of three nodes, all then had leaders after 16.6 s, in exactly 1,000 elections.
 An earlier run on a busier machine had taken 24.1 s.
+
+## The optimising compiler at a lower priority
+
+A second look, on four cores that three coordinators shared with the gateways and devices, after 5 s with all coordinators down. With 21 cells the
+first action came after 10.5 to 13.6 s. In the slowest run the leader was elected at 7.2 s, had its first votes at 10.1 s and committed at 13.1 s. The
+cores were full throughout. Of the coordinators' 38 processor-seconds, the optimising compiler took 11.4, the quick one 8.4, the loops 9.2, the main
+threads 3.8 and the followers' warm-up 3.2. All but 8% of the classes came from the archive.
+
+| Nine cells, in turns | First action, s |
+|---|---|
+| As it is | 12.8, 13.1 |
+| The optimising compiler's threads at `nice 19`, set from outside | 8.1, 7.0 |
+| The quick compiler alone | 7.1, 5.3 |
+
+The lower priority was not built. A process without privileges cannot raise it again, and a starved thread that holds one of the JVM's locks
+may lengthen a pause; that needs measuring at the peak first. Even the quick compiler alone is far from 3 s, since a node needs about 6
+processor-seconds before the first action. Nothing was changed for a take-over either: here the election took 65 to 100 ms, and actions resumed after 470 to 890 ms.

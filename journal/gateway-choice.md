@@ -44,7 +44,13 @@ On the virtual clock, with five firings a second and the fault from 10 to 60 s (
 | Radio link loses 1%; 0.3% | 19; never | 309; 434 | 2; 0 |
 | Radio link takes 300 ms; 60; 30 | 3; 3; never | 120; 100; 95 | 2; 2; 0 |
 
-REAL
+On real processes, with six cells on four cores, from 10 s after the fault began. One run each.
+
+| The gateway | 0.4.1: served | Now: served; p99, ms; slowest `safety`, ms | On the backup |
+|---|---|---|---|
+| 1 s each way | 54% | all 349; 271; 217 | 47 of 47 s |
+| Radio link loses 30% | 54% | all 349; 294; 215 | 45 of 47 s |
+| 300 ms each way, with gateways and devices of 0.4.1 | 3% within 1 s | all 349; 311; 214 | 45 of 47 s |
 
 ## Limits
 

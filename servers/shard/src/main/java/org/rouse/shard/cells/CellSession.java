@@ -311,7 +311,8 @@ final class CellSession {
     /** Calls a gateway that can be timed in no other way, unless the cell is calm and at rest. */
     private void timeOlder(String gateway) {
         boolean rests = isHolder(gateway) ? rest.isResting() : standbyRests && gateway.equals(spec.getBackup());
-        long session = rests ? 0 : serving.gauge(gateway).callingSession();
+        long session =
+                rests || !serving.isHeard(gateway) ? 0 : serving.gauge(gateway).callingSession();
         if (session != 0) {
             tell(
                     gateway,

@@ -178,6 +178,10 @@ final class GatewayChooser {
                                 || isFarSlower(holder.gauge.lastUs(), standby.gauge.leastUs())));
     }
 
+    boolean isHeard(String gateway) {
+        return context.leaderLag().readUpToUs() - named(gateway).heardUs() < ABSENT_AFTER_US;
+    }
+
     GatewayGauge gauge(String gateway) {
         return named(gateway).gauge;
     }

@@ -24,7 +24,6 @@ final class GatewayGauge {
 
     private static final int FIRST_VERSION_WITH_TIMES = 6;
     private static final long CALLS_APART_US = 250_000;
-    private static final long CALL_LOST_AFTER_US = 10_000_000;
     private static final long NONE = Long.MAX_VALUE;
 
     private final LeaderContext context;
@@ -85,16 +84,16 @@ final class GatewayGauge {
     /**
      * A gateway of release 0.4.1 echoes no stamp, but it does name the session of a batch that it does not know.
      *
-     * @return such a session to call it with now, or zero
+     * @return such a session to call it with now, or zero. A call that is unanswered is repeated.
      */
     long callingSession() {
         long nowUs = context.steadyUs();
-        if (tellsTimes || nowUs - calledUs < (awaitedUs == NONE ? CALLS_APART_US : CALL_LOST_AFTER_US)) {
+        if (tellsTimes || nowUs - calledUs < CALLS_APART_US) {
             return 0;
         }
         calledUs = nowUs;
-        awaitedUs = nowUs;
-        return sessionOf(nowUs);
+        awaitedUs = Math.min(awaitedUs, nowUs);
+        return sessionOf(awaitedUs);
     }
 
     void hear(FromGateway message, long cameUs) {
