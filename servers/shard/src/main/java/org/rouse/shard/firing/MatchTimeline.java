@@ -421,6 +421,10 @@ final class MatchTimeline {
     private @Nullable Long addSteps(Sight sight, long nowUs) {
         Long changedUs = sight.changedUs;
         long atUs = changedUs != null && changedUs < context.steadyUs() ? changedUs : nowUs;
+        if (atUs <= startUs && context.plan().schedule(sight.changed) != null) {
+            // A span that a step of the clock has passed over is dated back, though it came after the edit.
+            atUs = startUs + 1;
+        }
         Map<LineHistory, Step> news = new LinkedHashMap<>(0);
         boolean followsAGuess = false;
         for (LineHistory track : tracks) {
