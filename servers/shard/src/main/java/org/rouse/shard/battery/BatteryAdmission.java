@@ -3,6 +3,7 @@ package org.rouse.shard.battery;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -35,7 +36,7 @@ public final class BatteryAdmission {
     private static final long OVERSPENDS_FOR_US = 3_600_000_000L;
     private static final long LOG_EVERY_US = 1_000_000;
 
-    /** The cluster version from which the log holds what a device has spent outside its ration. */
+    /** The cluster version from which the log holds what a device has spent outside its ration, and on trials. */
     private static final int UNRATIONED_VERSION = 6;
 
     /**
@@ -61,6 +62,7 @@ public final class BatteryAdmission {
     /** The devices of which the log has yet to be told. */
     private final Set<String> unlogged = new LinkedHashSet<>();
 
+    private final Set<Integer> inheritedCauses = new HashSet<>();
     private long nextLogUs;
 
     public BatteryAdmission(LongSupplier steadyUs, Supplier<Map<String, DeviceSpec>> devices) {
@@ -74,20 +76,30 @@ public final class BatteryAdmission {
             Booked booked = logged.apply(device);
             if (booked != null) {
                 byDevice.put(device, DeviceBudget.of(booked, steadyUs.getAsLong()));
+                booked.getFailingList().forEach(failing -> inheritedCauses.add(failing.getCause()));
             }
         }
     }
 
+    /** Whether the cause was failing here under the last leader. It says so once. */
+    public boolean takeInherited(int cause) {
+        return inheritedCauses.remove(cause);
+    }
+
     /** Hands the log the books that have changed, once a second. */
-    public void tick(Consumer<Booked.Builder> log) {
+    public void tick(Consumer<Booked.Builder> log, int clusterVersion) {
         if (unlogged.isEmpty() || steadyUs.getAsLong() < nextLogUs) {
             return;
         }
         nextLogUs = steadyUs.getAsLong() + LOG_EVERY_US;
         for (String device : unlogged) {
             if (devices.get().containsKey(device)) {
-                log.accept(
-                        byDevice.getOrDefault(device, new DeviceBudget()).book().setDevice(device));
+                Booked.Builder booked =
+                        byDevice.getOrDefault(device, new DeviceBudget()).book().setDevice(device);
+                if (clusterVersion < UNRATIONED_VERSION) {
+                    booked.getFailingBuilderList().forEach(Booked.Failing.Builder::clearWastedOnTrial);
+                }
+                log.accept(booked);
             }
         }
         unlogged.clear();

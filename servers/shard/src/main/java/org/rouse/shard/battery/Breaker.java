@@ -16,7 +16,7 @@ import org.rouse.tuples.BatteryBudget;
  * Such early rounds draw on the device's reserve, and beyond that run one round ahead of their payments. So an hour's waste is
  * at most the reserve, the hour's drain and two rounds, whatever the probes say.
  *
- * <p>Rounds that a slow log or another machine held up say nothing of the rule, so the first after its recovery waits for no payment.
+ * <p>Rounds that a slow log or another machine held up say nothing of the rule, so the first few after its recovery wait for no payment.
  */
 final class Breaker {
     /** Below this waste no breaker of the device is open. */
@@ -38,12 +38,12 @@ final class Breaker {
     /** Failures say nothing of a try that has this many times as long as any of them had. */
     private static final double MORE_TIME = 1.5;
 
-    /** A machine may ail again just as a round goes, but one that does so every time is not believed. */
-    private static final int MOST_MENDED_IN_VAIN = 2;
+    /** Between two commits, the rounds that follow a machine's recovery may waste this much. Each counts as half of it at most. */
+    private static final double TRIAL = 0.01;
 
     private boolean halfOpen;
     private int failures;
-    private int mendedInVain;
+    private double wastedOnTrial;
     private long countedUs = Long.MIN_VALUE / 2;
     private long failedUs;
     private long mostTimeUs;
@@ -60,6 +60,7 @@ final class Breaker {
         breaker.failedUs = logged.getFailedSteadyUs() - aheadUs;
         breaker.mostTimeUs = logged.getMostTimeUs();
         breaker.lastPrice = logged.getLastWasted();
+        breaker.wastedOnTrial = logged.getWastedOnTrial();
         // Release 0.3.0 logged all of a rule's waste.
         breaker.arrears = Math.max(0, Math.min(logged.getWaste() - breaker.lastPrice, breaker.lastPrice));
         return breaker;
@@ -70,6 +71,7 @@ final class Breaker {
                 .setFailures(failures)
                 .setWaste(arrears + lastPrice)
                 .setLastWasted(lastPrice)
+                .setWastedOnTrial(wastedOnTrial)
                 .setFailedSteadyUs(failedUs)
                 .setMostTimeUs(mostTimeUs);
     }
@@ -103,7 +105,7 @@ final class Breaker {
             lastPrice = 0;
             countedUs = nowUs;
             failures++;
-            mendedInVain += spender.mended() ? 1 : 0;
+            wastedOnTrial += spender.mended() ? Math.min(price, TRIAL / 2) : 0;
         }
         lastPrice += price;
         failedUs = nowUs;
@@ -113,7 +115,7 @@ final class Breaker {
     /** How long until it lets a round through. {@code sharers} is how many rules' rounds the device's drain has to pay for. */
     long waitUs(long nowUs, Spender spender, Finding finding, double waste, int sharers) {
         boolean ailing = finding == Finding.AILING;
-        if (spender.mended() && mendedInVain < MOST_MENDED_IN_VAIN) {
+        if (spender.mended() && wastedOnTrial < TRIAL) {
             return 0;
         }
         if (!isOpen(waste) || (!ailing && (failures < OPENS_AFTER || spender.timeUs() > MORE_TIME * mostTimeUs))) {

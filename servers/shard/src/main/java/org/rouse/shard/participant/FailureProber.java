@@ -43,6 +43,9 @@ final class FailureProber {
         /** No probe came before that round, so that nothing ails now is news by itself. */
         boolean unprobed = true;
 
+        /** A machine had recovered before that round, or its leader has been replaced since. */
+        boolean mended;
+
         Finding lastFinding = Finding.UNCHANGED;
     }
 
@@ -57,21 +60,30 @@ final class FailureProber {
         if (failure == null) {
             // Another leader saw that round, or this shard did not answer it.
             failure = new Failure();
+            if (context.batteryAdmission().takeInherited(branch.request.getCause())) {
+                failure.mended = true;
+                failure.beganUs = context.steadyUs();
+                failure.suspects = suspects.of(branch, List.of());
+            }
             remember(branch.request.getCause(), failure);
         }
         failure.usedUs = context.steadyUs();
         Finding finding = failure.unprobed ? Finding.RECOVERED : Finding.UNCHANGED;
+        answer.setMended(failure.mended);
         for (Suspect suspect : failure.suspects) {
             long signUs = suspect.probe(branch);
-            if (context.steadyUs() - signUs >= suspect.calmUs(failure.misled)) {
+            long calmForUs = context.steadyUs() - signUs;
+            // The breaker bounds a trial by itself, so false recoveries need not put one off.
+            if (calmForUs < suspect.firstCalmUs()) {
+                answer.setAils(answer.getAils() || !suspect.isJudgedByTime());
+            } else if (suspect.isAMachine() && signUs >= failure.beganUs) {
+                answer.setMended(true);
+            }
+            if (calmForUs >= suspect.calmUs(failure.misled)) {
                 finding = signUs >= failure.beganUs ? Finding.RECOVERED : finding;
-                answer.setMended(answer.getMended() || (suspect.isAMachine() && signUs >= failure.beganUs));
             } else if (suspect.stops(branch)) {
                 finding = Finding.AILING;
-                answer.setReason(suspect.reason)
-                        .setBag(suspect.bag)
-                        .setDetail(suspect.why)
-                        .setJudgedByTime(suspect.isJudgedByTime());
+                answer.setReason(suspect.reason).setBag(suspect.bag).setDetail(suspect.why);
                 break;
             }
         }
@@ -96,6 +108,7 @@ final class FailureProber {
             Failure failure = new Failure();
             failure.beganUs = branch.beganUs;
             failure.width = branch.request.getWidth();
+            failure.mended = branch.request.getMended();
             failure.unprobed = !branch.request.getProbed();
             if (last != null) {
                 failure.misled = last.misled + (!failure.unprobed && last.lastFinding == Finding.RECOVERED ? 1 : 0);

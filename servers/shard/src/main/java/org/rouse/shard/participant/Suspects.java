@@ -43,7 +43,7 @@ final class Suspects {
     List<Suspect> of(Branch branch, List<Suspect> earlier) {
         List<Suspect> all = new ArrayList<>();
         long slowUs = logUs() < DRAWS_OUT_US ? SLOW_LOG_US : Math.min(SLOW_LOG_US, logUs() / 3);
-        all.add(new Load("the log is slow", () -> logUs() >= slowUs, any -> false));
+        all.add(new Load("the log is slow", () -> logTakes(slowUs), any -> false));
         all.add(new Load(
                 "the shard of " + context.building() + " is short of processor time",
                 () -> cells.intake().isLimited() || context.leaderLag().worstUs() - 2 * logUs() >= LATE_US,
@@ -71,6 +71,16 @@ final class Suspects {
             all.add(named);
         }
         return all;
+    }
+
+    /** A log with nothing to commit would go on seeming slow, so it is timed afresh. */
+    private boolean logTakes(long us) {
+        boolean isSlow = logUs() >= us;
+        if (isSlow && !context.log().wasTimedLately()) {
+            context.log().afterBarrier(() -> {});
+            context.log().hurry();
+        }
+        return isSlow;
     }
 
     private long logUs() {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.DeviceLine;
+import org.rouse.simulation.SimulatedCampus;
 
 /** Whatever a trouble has brought on a rule or a device ends when the trouble does. */
 class AfterABadDayTest {
@@ -27,8 +28,7 @@ class AfterABadDayTest {
         List<Long> changesMs = ward("a/presence", light, 1, 400_000);
         List.of(30, 150, 270).forEach(atS -> stage.fault(SLOW_LOG.formatted(atS)));
         for (long atS : List.of(30, 150, 270)) {
-            stage.at(atS * 1_000 + 100, campus -> campus.membersOf("a")
-                    .forEach(node -> campus.disk(node).setSyncUs(700_000)));
+            stage.at(atS * 1_000 + 100, AfterABadDayTest::slowFurther);
         }
         Played played = stage.play(405);
 
@@ -64,6 +64,34 @@ class AfterABadDayTest {
             after.addAll(waitsMs(played, "a/light-" + room, changesMs.get(room), 170_000, 258_000));
         }
         assertThat(mean(after)).isLessThan(1.1 * mean(before));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "at: 71s, do: kill, target: leader a, for: 3s",
+                "at: 50s, do: kill, target: leader a, for: 3s",
+                "at: 45s, do: pause, target: gateway a/gw, for: 1s; at: 52s, do: pause, target: gateway a/gw, for: 1s;"
+                        + " at: 60s, do: pause, target: gateway a/gw, for: 1s"
+            })
+    void busyRoomsAreServedAgainThoughOtherTroublesCameAndWentInTheSlowSpell(String faults) {
+        stage.allowanceUa(2).fault(SLOW_LOG.formatted(30)).at(30_100, AfterABadDayTest::slowFurther);
+        List<List<Long>> changesMs = new ArrayList<>();
+        for (int room = 0; room < 6; room++) {
+            changesMs.add(ward("a/presence-" + room, "a/light-" + room, room, 120_000));
+        }
+        List.of(faults.split("; ")).forEach(stage::fault);
+        Played played = stage.play(125);
+
+        for (int room = 0; room < 6; room++) {
+            assertThat(waitsMs(played, "a/light-" + room, changesMs.get(room), 85_000, 118_000))
+                    .as("room %d", room)
+                    .allMatch(waitMs -> waitMs < 1_000);
+        }
+    }
+
+    private static void slowFurther(SimulatedCampus campus) {
+        campus.membersOf("a").forEach(node -> campus.disk(node).setSyncUs(700_000));
     }
 
     /** A light that follows a presence which changes every second or two. Gives the times of those changes. */
