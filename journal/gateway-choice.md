@@ -52,8 +52,13 @@ On real processes, with six cells on four cores, from 10 s after the fault began
 | Radio link loses 30% | 54% | all 349; 294; 215 | 45 of 47 s |
 | 300 ms each way, with gateways and devices of 0.4.1 | 3% within 1 s | all 349; 311; 214 | 45 of 47 s |
 
+Trouble that both gateways share moved no cell in one run each of: 20% loss on the wire, 150 ms of delay, 100 ms of jitter, slow coordinators, and both
+frozen 300 ms in 400. With both radio links losing 5% the cell changed gateway four times in 60 s. For a gateway that fails only under load, the growing
+probation cut the tries in 75 s from 11 to at most 4.
+
 ## Limits
 
+- The leader takes its own lag, with that of its log, off each round trip. So a slow log hides a gateway's slow link up to the same length.
 - A radio that hears badly, with a sound link to its gateway, is not noticed. Both gateways hear the same frames in the simulated radio.
 - Only the keeper measures. A gateway that is slow only towards the leader of the cell's other building keeps the cell.
 - A gateway of 0.4.1 is not timed while it rests, and its link to the radio never is.
