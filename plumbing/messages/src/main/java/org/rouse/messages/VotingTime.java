@@ -15,6 +15,12 @@ public final class VotingTime {
     /** The age of a vote that no running clock has timed. It is the greatest, so that whoever compares ages takes the safe side. */
     public static final int UNKNOWN_AGE_MS = Integer.MAX_VALUE;
 
+    /** Fewer devices fill no channel. If they are slow, it is because one of them hardly answers. */
+    public static final int FEWEST_TO_FILL = 16;
+
+    /** How much longer than likely a bad round takes. See journal/refusing-wide-rules.md. */
+    private static final double BAD_ROUND = 1.25;
+
     private static final double HOP_US = 2_200;
     private static final double LIKELY_FRAMES_A_VOTE = 1.45;
 
@@ -96,6 +102,17 @@ public final class VotingTime {
     /** Why they are unlikely to be gathered in that time, and what to do; or null. */
     public @Nullable String whyUnlikely(long withinUs) {
         return why("about", all.likelyUs + slowestUs, sensors.likelyUs + SLOWEST_OF_MANY * slowestUs, withinUs);
+    }
+
+    /** Why a round of so many would run out of that time too often to be relied on, and what to do; or null. */
+    public @Nullable String whyUnreliable(long withinUs) {
+        return all.devices < FEWEST_TO_FILL
+                ? null
+                : why(
+                        "up to",
+                        BAD_ROUND * (all.likelyUs + slowestUs),
+                        BAD_ROUND * (sensors.likelyUs + SLOWEST_OF_MANY * slowestUs),
+                        withinUs);
     }
 
     /** Whether the channel has the time for these votes, so that they fit it if no device is unlucky. */

@@ -175,7 +175,7 @@ public final class SoakCommand implements Callable<Integer> {
         }
         return wired
                 ? WiredSoak.run(bacnet ? WiredSoak.Bus.BACNET : WiredSoak.Bus.MODBUS, seed, folder)
-                : rough ? Soak.runRough(seed, folder) : Soak.run(seed, folder);
+                : rough ? Soak.runRoughAsPlanned(seed, folder) : Soak.run(seed, folder);
     }
 
     private void show(Soak.Verdict verdict) {

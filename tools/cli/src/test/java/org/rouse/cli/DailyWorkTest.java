@@ -204,6 +204,26 @@ class DailyWorkTest {
     }
 
     @Test
+    void planRefusesAWideRuleThatWouldOftenRunOutOfTime(@TempDir Path site) throws IOException {
+        copyTheDemosSite(site);
+        Files.writeString(site.resolve("rules/extra.rules"), """
+                rule wide
+                  deadline 100ms
+                when
+                  rd b02/c01/lab-2/co2 ("ppm", > 9000)
+                do
+                  rd all */*/*/co2 ("ppm", > 0)
+                  rd all */*/*/hood ("running", _)
+                end
+                """);
+
+        var refused = rouse("plan", site);
+
+        assertThat(refused.code()).isEqualTo(2);
+        assertThat(refused.err()).contains("the rule wide is too wide for its cell", "lengthen the deadline");
+    }
+
+    @Test
     void planShowsWhatShorterHeartbeatsCost(@TempDir Path site) throws IOException {
         copyTheDemosSite(site);
         Path devices = site.resolve("devices.csv");

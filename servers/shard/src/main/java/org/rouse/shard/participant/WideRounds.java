@@ -19,8 +19,7 @@ import org.rouse.shard.proto.Progress;
  * sensors all answered without their votes ever being fresh together, is put down to its cell too.
  */
 public final class WideRounds {
-    /** Fewer devices fill no channel. If they are slow, it is because one of them hardly answers. */
-    public static final int FEWEST_DEVICES = 16;
+    public static final int FEWEST_DEVICES = VotingTime.FEWEST_TO_FILL;
 
     /** Fewer sensors that are asked again in vain may have failed since they voted. */
     private static final int FEWEST_STALE = 3;

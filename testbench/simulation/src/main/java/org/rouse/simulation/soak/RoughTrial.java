@@ -7,11 +7,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rouse.record.Energy;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
+import org.rouse.rules.Rule;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Settings;
@@ -28,8 +30,8 @@ import org.rouse.verification.room.Expected;
 
 /**
  * What a rough seed picks: a crowded cell, a wide or shared rule, a burst of changes or a long outage, at a size and on a
- * radio of its own. No size asks more than the channel can carry, so a firing is never lost, and is late only if
- * a battery's ration holds it back.
+ * radio of its own. A firing is never lost. It is late only if a battery's ration holds it back, or if its rule is one of the
+ * {@link RefusedRules}.
  */
 record RoughTrial(RoughRecipe recipe, Conditions conditions) {
     /** From a change, or from the end of a fault if that is later, until its rule has acted. */
@@ -66,15 +68,21 @@ record RoughTrial(RoughRecipe recipe, Conditions conditions) {
 
     /** What is demanded beyond the promises: every rule keeps up, and one that rests between firings is not starved. */
     List<String> doubts(History history) {
+        return doubts(history, rule -> true);
+    }
+
+    /** The same, of these rules only. */
+    List<String> doubts(History history, Predicate<Rule> demanded) {
         List<Expected> expected = Expected.in(history);
         Stream<String> late = expected.stream()
+                .filter(firing -> demanded.test(firing.rule()))
                 .filter(firing -> !isServedInTime(history, expected, firing))
                 .map(firing -> "slow-recovery: " + firing.rule().name() + " had not served row "
                         + firing.stimulus().row() + " of stimuli.csv "
                         + recovery().toSeconds() + " s after it could");
         long warmupUs = Times.micros(history.scenario().settings().warmup());
         Stream<String> starved = history.scenario().site().rules().stream()
-                .filter(rule -> !rule.rest().isZero())
+                .filter(rule -> !rule.rest().isZero() && demanded.test(rule))
                 .filter(rule -> history.firings(rule).stream().noneMatch(commit -> commit.decidedUs() > warmupUs))
                 .map(rule -> "starved: " + rule.name() + " never committed after the warm-up");
         return Stream.concat(late.limit(MOST_SHOWN), starved).toList();

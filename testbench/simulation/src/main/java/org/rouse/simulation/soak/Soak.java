@@ -51,20 +51,30 @@ public final class Soak {
     /** With a folder, it also writes the scenario, the record and its report there. */
     public static Verdict run(long seed, @Nullable Path out) {
         if (isRough(seed)) {
-            return runRough(seed, out);
+            return runRoughAsPlanned(seed, out);
         }
         return caught(seed, () -> run(seed, seed % ALWAYS_LONG_EVERY == 0 ? LONGEST : 0, false, out));
     }
 
     /** The same for the seed's {@link RoughTrial}. */
     public static Verdict runRough(long seed, @Nullable Path out) {
+        return runRough(seed, out, false);
+    }
+
+    /** The same, but a rule that {@code rouse plan} refuses may be late. Every promise must hold beside it. */
+    public static Verdict runRoughAsPlanned(long seed, @Nullable Path out) {
+        return runRough(seed, out, true);
+    }
+
+    private static Verdict runRough(long seed, @Nullable Path out, boolean asPlanned) {
         return caught(seed, () -> {
             RoughTrial trial = RoughTrial.of(seed);
             Scenario scenario = trial.scenario();
             List<String> failures = new ArrayList<>();
             RunRecord record =
                     play(() -> scenario, () -> Simulation.runOnUsedFlash(scenario, campus -> {}), out, failures);
-            failures.addAll(trial.doubts(new History(scenario, record)));
+            failures.addAll(trial.doubts(
+                    new History(scenario, record), rule -> !(asPlanned && RefusedRules.isRefused(rule, scenario))));
             failures.replaceAll(failure -> failure + "\n    in " + trial);
             return verdict(seed, failures, record);
         });

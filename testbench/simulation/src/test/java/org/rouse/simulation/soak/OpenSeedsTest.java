@@ -100,6 +100,12 @@ class OpenSeedsTest {
     }
 
     @Test
+    void everyPromiseHoldsBesideARuleThatPlanRefuses() {
+        assertAllHold(
+                seed -> Soak.runRoughAsPlanned(seed, null), 77_310_174, 77_310_420, 77_380_038, 96_001_500, 96_003_673);
+    }
+
+    @Test
     @KnownBug(name = "slow-recovery", failsWith = "slow-recovery")
     void aLastingMatchInARoughCellIsServedWithinThirtySeconds() {
         assertAllHold(seed -> Soak.runRough(seed, null), 10_500_061, 10_500_169, 61_400_001, 10_500_065, 61_500_014);

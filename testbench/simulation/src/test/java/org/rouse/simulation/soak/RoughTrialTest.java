@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.gateway.Protocol;
 import org.rouse.record.RunRecord;
 import org.rouse.scenario.Fault;
@@ -27,6 +29,27 @@ class RoughTrialTest {
         assertThat(trials).map(trial -> trial.conditions().radio().access()).containsOnly(Settings.Access.values());
         assertThat(trials).map(trial -> trial.conditions().radio().hidden()).containsOnly(0.0, 0.3);
         assertThat(trials).map(trial -> trial.conditions().far()).containsOnly(true, false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "READ_ALL, 55, false, false",
+        "READ_ALL, 56, false, true",
+        "READ_ALL, 27, true, false",
+        "READ_ALL, 28, true, true",
+        "CROWDED_ALARM, 200, false, false",
+        "CROWDED_ALARM, 100, true, false",
+        "CROWDED_ALARM, 105, true, true"
+    })
+    void onlyARuleThatIsTooWideForItsFarCellIsExcused(
+            RoughWorkload workload, int rooms, boolean collide, boolean refused) {
+        Settings.Radio radio = collide ? Settings.Radio.DEFAULT.contended(0) : Settings.Radio.DEFAULT;
+        Scenario scenario =
+                new Conditions(true, radio).imposeOn(new RoughRecipe(workload, 1, rooms, 30, 0, 1).generate());
+
+        assertThat(scenario.site().rules())
+                .filteredOn(rule -> RefusedRules.isRefused(rule, scenario))
+                .hasSize(refused ? 1 : 0);
     }
 
     @Test

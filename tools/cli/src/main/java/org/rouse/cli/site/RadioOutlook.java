@@ -27,10 +27,11 @@ import org.rouse.site.SiteDifference;
  * its cell is taken to be as far away as the middle one of those that are there now.
  */
 record RadioOutlook(
-        List<Worry> tooSlowRules, List<Worry> tooWideRules, List<Worry> crowdedCells, List<Worry> impossibleRules) {
-
-    /** Other rules than {@code safety} ones are looked at from this many devices on. */
-    private static final int WIDE = 16;
+        List<Worry> tooSlowRules,
+        List<Worry> tooWideRules,
+        List<Worry> crowdedCells,
+        List<Worry> impossibleRules,
+        List<Worry> unreliableRules) {
 
     record Worry(String name, String why) {}
 
@@ -49,12 +50,13 @@ record RadioOutlook(
     static RadioOutlook of(Site site, Status status, RouseClient client) {
         List<Rule> rules = site.rules().stream()
                 .filter(rule -> rule.priority() == Priority.SAFETY
-                        || site.devicesOf(rule).size() >= WIDE)
+                        || site.devicesOf(rule).size() >= VotingTime.FEWEST_TO_FILL)
                 .toList();
         Map<String, Paths> paths = rules.isEmpty() || status.siteVersion() == 0 ? Map.of() : paths(status, client);
         List<Worry> tooSlow = new ArrayList<>();
         List<Worry> tooWide = new ArrayList<>();
         List<Worry> impossible = new ArrayList<>();
+        List<Worry> unreliable = new ArrayList<>();
         for (Rule rule : rules) {
             Map<String, VotingTime> byCell = new TreeMap<>();
             for (SiteDevice device : site.devicesOf(rule)) {
@@ -69,12 +71,17 @@ record RadioOutlook(
                     .filter(Objects::nonNull)
                     .forEach(why ->
                             (rule.priority() == Priority.SAFETY ? tooSlow : tooWide).add(new Worry(rule.name(), why)));
-            if (site.devicesOf(rule).size() >= WIDE) {
+            if (site.devicesOf(rule).size() >= VotingTime.FEWEST_TO_FILL) {
                 byCell.values().stream()
                         .map(time -> time.whyImpossible(rule.deadline().toNanos() / 1000))
                         .filter(Objects::nonNull)
                         .forEach(why -> impossible.add(new Worry(rule.name(), why)));
             }
+            byCell.values().stream()
+                    .filter(time -> time.whyImpossible(rule.deadline().toNanos() / 1000) == null)
+                    .map(time -> time.whyUnreliable(rule.deadline().toNanos() / 1000))
+                    .filter(Objects::nonNull)
+                    .forEach(why -> unreliable.add(new Worry(rule.name(), why)));
         }
         return new RadioOutlook(
                 tooSlow,
@@ -85,19 +92,35 @@ record RadioOutlook(
                         .map(alarm -> new Worry(alarm.subject(), alarm.text()))
                         .distinct()
                         .toList(),
-                impossible);
+                impossible,
+                unreliable);
     }
 
-    /** Refuses a new or changed rule whose votes no protocol could gather in time. One whose paths have worsened blocks no other edit. */
+    /** Refuses a new or changed rule that its cells cannot carry. One whose paths have worsened blocks no other edit. */
     void requirePossible(SiteDifference.Changes edits) {
-        String refusals = impossibleRules.stream()
-                .filter(rule ->
-                        edits.added().contains(rule.name) || edits.changed().contains(rule.name))
-                .map(rule -> "the rule " + rule.name + " can never commit: " + rule.why)
+        String refusals = Stream.concat(
+                        edited(impossibleRules, edits)
+                                .map(rule -> "the rule " + rule.name + " can never commit: " + rule.why),
+                        edited(unreliableRules, edits).map(RadioOutlook::unreliable))
                 .collect(Collectors.joining("\n"));
         if (!refusals.isEmpty()) {
             throw Exit.badInput(refusals);
         }
+    }
+
+    private static Stream<Worry> edited(List<Worry> rules, SiteDifference.Changes edits) {
+        return rules.stream()
+                .filter(rule ->
+                        edits.added().contains(rule.name) || edits.changed().contains(rule.name));
+    }
+
+    private static String unreliable(Worry rule) {
+        return "the rule " + rule.name + " is too wide for its cell: " + rule.why;
+    }
+
+    private boolean isUnlikely(Worry rule) {
+        return Stream.concat(tooSlowRules.stream(), tooWideRules.stream())
+                .anyMatch(other -> other.name.equals(rule.name));
     }
 
     List<String> warnings() {
@@ -106,6 +129,9 @@ record RadioOutlook(
                                 .map(rule -> "the safety rule " + rule.name + " is unlikely to commit: " + rule.why),
                         tooWideRules.stream()
                                 .map(rule -> "the rule " + rule.name + " is unlikely to commit: " + rule.why),
+                        unreliableRules.stream()
+                                .filter(rule -> !isUnlikely(rule))
+                                .map(RadioOutlook::unreliable),
                         crowdedCells.stream().map(cell -> cell.name + " is crowded: " + cell.why))
                 .flatMap(lines -> lines)
                 .toList();
