@@ -83,3 +83,5 @@ In 16 bursts of 26 far rooms the longest lag was 4.0 to 5.3 s, and is now 3.5 to
 | lag | 6.9, 6.2 s | 5.6, 5.3 s | 6.3, 5.7 s | 6.8, 6.8 s |
 
 Earlier ones hold up the copies of the commit. Pressing a crowd's polls gained nothing. Where frames collide, the lag of 60 far dampers still reaches 8 s.
+
+**A poll waited for its frame behind older votes.** Once its calls had failed, the device was believed to listen, and the one frame in 50 ms that passes a busy channel went by age. An overdue poll now takes it first. Bursts of 26 far rooms with late frames: 2 of 24 runs showed late before, and 0 of 48 after, with a longest lag of 4.8 s.

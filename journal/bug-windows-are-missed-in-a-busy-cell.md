@@ -52,3 +52,10 @@ At the peak, an alarm of 10 s on 45 dampers goes unserved with a wake period of 
 **Cost.** Those runs of 40 s commit 5 to 10% fewer of the rooms' firings.
 
 **What stays.** At 0.5 s none of five sites is served. The devices' own reports and acknowledgements leave room for a search only every 13 ms, and a frame of 2.6 ms then fits about one window in five. The attempt ends as `unreachable`.
+
+**A search left out every nearer device.** One "attend" serves all that a frame seeks, and a device joined it only if it wanted the very same one. How long to listen goes by the hops, so the first device's depth shut out all others, who were then met only by full frames. The farthest now goes first, and serves the nearer.
+
+| alarm of 10 s, at the peak | served before | after |
+|---|---|---|
+| Period of 1 s | 26 of 48 | 15 of 16 |
+| Period of 0.5 s | 0 of 5 | 2 of 8 |

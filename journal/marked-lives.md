@@ -38,3 +38,5 @@ Protocol 3 is no longer served. With it went the shard's dropping of holds that 
 - `DisabledThroughEditsTest`'s order during a rename looked at a fan that a client's transaction also commanded, so it measured who won that race. It now begins a new match after the rename, and demands a firing exactly if the order was refused.
 
 **Tests.** `LifeTest` plays recordings of one life against another, both ways. `JoinHandshakeTest.aReportOfAnotherLifeWithTheSameIncarnationIsNotLogged` does so through a gateway, and `MarkedLifeTest` carries the flag through a failover. They replace an expected failure in `LostLogTest`, which demanded that two blank clusters give different incarnations. That is neither possible nor needed. `test_upgrade` runs the firmware of 0.4.1 against the new gateway, and updates it in place.
+
+**Later.** Both tests pass again as first written: see [gathering a crowd's votes](gathering-a-crowds-votes.md). The gateway spoke unmarked to a device from its welcome, or from any late join frame, until it heard it again. Briefs and prepares were lost meanwhile, and counted as told. Now only a challenge or a welcome goes unmarked. `JoinHandshakeTest` has the case.

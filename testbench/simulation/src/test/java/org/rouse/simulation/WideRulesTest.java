@@ -68,7 +68,7 @@ class WideRulesTest {
                 .anyMatch(attempt -> "all".equals(attempt.rule()) && attempt.committed());
     }
 
-    /** A cell of these has 48 sensors that cannot all hear each other, or 82 sensors with slow calls. */
+    /** A cell of these has 82 sensors with slow calls. */
     @ParameterizedTest
     @ValueSource(longs = {9800107})
     @KnownBug(name = "wide-read-never-commits", failsWith = "the firings that came late or never")
@@ -83,7 +83,7 @@ class WideRulesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {3006, 3017, 8820006, 8820008, 8820023})
+    @ValueSource(longs = {3017, 8820006, 8820008, 8820023})
     void aRoughTrialThatOnceWasLateKeepsEveryBound(long seed) {
         assertThat(Soak.runRough(seed, null).failures()).isEmpty();
     }

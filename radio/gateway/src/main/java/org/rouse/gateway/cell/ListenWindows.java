@@ -43,6 +43,9 @@ public final class ListenWindows {
     /** A frame searches for a few devices only, so after a restart the last of a cell's may wait long for their turn. */
     private static final long SEARCH_STEADILY_US = 60_000_000;
 
+    /** Of the channel's time, since it lasts a whole period. */
+    private static final int SWEEP_TAKES_ONE_IN = 3;
+
     private static final int SWEEP_EVERY_PERIODS = 8;
     private static final int SWEEP_OFTEN_EVERY_PERIODS = 3;
     private static final int SWEEP_OFTEN_FOR_PERIODS = 16;
@@ -143,8 +146,9 @@ public final class ListenWindows {
 
     /** Frames this far apart give a window as many tries as the path's loss needs, or as fit. */
     public long closeSpacingUs(long nowUs) {
+        long leastUs = path.crossingUs() * (known ? 1 : SWEEP_TAKES_ONE_IN);
         double tries = StrictMath.log(WINDOW_MISS) / StrictMath.log1p(-path.worstDelivery());
-        long neededUs = Math.max((long) (listensUs(nowUs) / tries), path.crossingUs());
+        long neededUs = Math.max((long) (listensUs(nowUs) / tries), leastUs);
         return jittered(Math.min(neededUs, listensUs(nowUs) / USUAL_TRIES), nowUs);
     }
 

@@ -168,9 +168,9 @@ final class FrameDraft {
         turnsUs.put(contact, 0L);
     }
 
-    /** A nearer device may listen for as long as a farther one needs. */
+    /** For {@code safety}, a nearer device may listen for as long as a farther one needs. */
     private static boolean serves(Downlink.Attend shared, Downlink.Attend wanted) {
-        return shared.listenMs() >= wanted.listenMs()
+        return (shared.safety() ? shared.listenMs() >= wanted.listenMs() : shared.listenMs() == wanted.listenMs())
                 && shared.forMs() == wanted.forMs()
                 && shared.periodMs() == wanted.periodMs()
                 && shared.safety() == wanted.safety();

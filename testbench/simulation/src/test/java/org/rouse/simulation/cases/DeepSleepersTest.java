@@ -1,5 +1,6 @@
 package org.rouse.simulation.cases;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -7,7 +8,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Valves with no wake-up receiver, whose windows are minutes apart. */
+/** Valves with no wake-up receiver, whose windows are far apart. */
 class DeepSleepersTest {
     private static final int MATCH_S = 10;
 
@@ -31,6 +32,16 @@ class DeepSleepersTest {
         Played played = stage.play(MATCH_S + 2L * periodS);
 
         assertThat(played.commits("heat")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16})
+    void aRestartedGatewayFindsEachInItsFirstWindow(long seed) {
+        ward(4, 20, 3, 0.2, seed).sample(MATCH_S * 1_000, "a/stat", 15, "");
+
+        Played played = stage.fault("at: 7s, do: kill, target: gateway a/gw, for: 2s").play(MATCH_S + 30);
+
+        assertThat(played.commits("heat")).singleElement().matches(commit -> commit.decidedUs() < (MATCH_S + 23) * 1_000_000L);
     }
 
     private Stage ward(int valves, int periodS, int hops, double loss, long seed) {

@@ -1,0 +1,30 @@
+# A `safety` call waited for seconds while badges swamped its cell
+
+**How it showed.** Thirty doors made 90 events a second. Nurse calls at `safety` waited 3.0 s at the median and up to 5.0 s. A lockdown of 30 exits took up to 19.5 s.
+
+**Cause.** The channel's queue gives every sender one place. In a trace the readers sent 110 frames a second and the gateway 16. It could not say "logged" fast enough, so each reader repeated itself, and always had a frame in the queue. Each hop of every frame then waited 60 ms. The gateway's own priorities ordered only its sixteen frames.
+
+**Options.**
+
+| option | verdict |
+|---|---|
+| A device backs off by how long its own frames wait | Not built. The queue would settle at whatever wait counts as long, the calm peak's tail meets such waits too, and a radio that backs off has no queue to feel. |
+| A longer `spacing` in the brief, which firmware of 0.4.1 obeys | Not built. It does not space repeats, and at two briefs a frame thirty readers need seconds. |
+| **A new item of three bytes, `spacing`** | Chosen. It rides on the next frame for each reporter, and lapses by itself. |
+
+`ReportRation` adds up the airtime of reports from devices that no `safety` rule names. Above 35% of the channel it works out the spacing at which the recent reporters together take 20%. So it needs no controller, and ends when the reporters are few. Neither share was tuned. A spaced device makes no offers, since the shard released most of them anyway. Its samples wait in flash, where a full backlog raises `overflow` as before. A withdrawal never waits.
+
+| one seed each | before | after |
+|---|---|---|
+| Queue for a hop, median | 60 ms | 13 ms |
+| Calls at 90 events a second: median, slowest | 2,986, 5,020 ms | 225, 581 ms |
+| At 40 | 598, 956 ms | 300, 993 ms |
+| At 300 | 1,475, 4,352 ms | 221, 1,456 ms |
+| The lockdown, at 90 | 19.5 s | 1.8 s |
+| Badges' attempts that aborted, at 90 | 52 | 0 |
+
+FIGURES
+
+**What is left.** Firmware of 0.4.1 is not spaced. Nor is a device that a `safety` rule names, whatever it reports. At 300 events a second a part still showed `applied` late.
+
+**Tests.** `SwampedCellTest` and `SpacingTest`. Rough bursts of rooms reach the ration too.
