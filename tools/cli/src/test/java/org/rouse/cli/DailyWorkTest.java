@@ -206,14 +206,24 @@ class DailyWorkTest {
     @Test
     void planRefusesAWideRuleThatWouldOftenRunOutOfTime(@TempDir Path site) throws IOException {
         copyTheDemosSite(site);
+        for (Path table : List.of(site.resolve("devices.csv"), site.resolve("points.csv"))) {
+            List<String> rows = new ArrayList<>(Files.readAllLines(table));
+            String fan = rows.stream()
+                    .filter(row -> row.startsWith("b02/c01/lab-2/fan,"))
+                    .findAny()
+                    .orElseThrow();
+            for (int more = 0; more < 20; more++) {
+                rows.add(fan.replace("lab-2/fan", "hall/fan-" + more));
+            }
+            Files.write(table, rows);
+        }
         Files.writeString(site.resolve("rules/extra.rules"), """
                 rule wide
                   deadline 100ms
                 when
                   rd b02/c01/lab-2/co2 ("ppm", > 9000)
                 do
-                  rd all */*/*/co2 ("ppm", > 0)
-                  rd all */*/*/hood ("running", _)
+                  put b02/c01/hall/fan-* ("speed", 100)
                 end
                 """);
 

@@ -380,7 +380,8 @@ final class AnswerRequester {
             // Most tries of a search find no window, and say nothing.
             boolean aimed = peer.listenWindows().attentiveForUs(handedUs) > 0;
             reached += aimed ? missingAnswer.reachSleeper(contact.delivery() * HITS_WINDOW) : 0;
-            boolean sweeps = !peer.listenWindows().isPhaseKnown() && !peer.retryBackoff().isSilent();
+            boolean sweeps =
+                    !peer.listenWindows().isPhaseKnown() && !peer.retryBackoff().isSilent();
             boolean presses = rank != Rank.SPARE && (sweeps || isOnlyChance(handedUs));
             windowTryUs = handedUs
                     + (presses

@@ -1,12 +1,12 @@
 package org.rouse.simulation.cases;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Valves with no wake-up receiver, whose windows are far apart. */
 class DeepSleepersTest {
@@ -39,9 +39,12 @@ class DeepSleepersTest {
     void aRestartedGatewayFindsEachInItsFirstWindow(long seed) {
         ward(4, 20, 3, 0.2, seed).sample(MATCH_S * 1_000, "a/stat", 15, "");
 
-        Played played = stage.fault("at: 7s, do: kill, target: gateway a/gw, for: 2s").play(MATCH_S + 30);
+        Played played =
+                stage.fault("at: 7s, do: kill, target: gateway a/gw, for: 2s").play(MATCH_S + 30);
 
-        assertThat(played.commits("heat")).singleElement().matches(commit -> commit.decidedUs() < (MATCH_S + 23) * 1_000_000L);
+        assertThat(played.commits("heat"))
+                .singleElement()
+                .matches(commit -> commit.decidedUs() < (MATCH_S + 23) * 1_000_000L);
     }
 
     private Stage ward(int valves, int periodS, int hops, double loss, long seed) {

@@ -102,7 +102,13 @@ class OpenSeedsTest {
     @Test
     void everyPromiseHoldsBesideARuleThatPlanRefuses() {
         assertAllHold(
-                seed -> Soak.runRoughAsPlanned(seed, null), 3006, 77_310_174, 77_310_420, 77_380_038, 96_001_500, 96_003_673);
+                seed -> Soak.runRoughAsPlanned(seed, null),
+                3006,
+                77_310_174,
+                77_310_420,
+                77_380_038,
+                96_001_500,
+                96_003_673);
     }
 
     @Test

@@ -78,8 +78,7 @@ final class BlockedBags {
             }
         }
         if (ranOutOfTime(attempt)
-                && attempt.decidedUs() - attempt.begunUs() < AT_ONCE_US
-                && bagsOf(attempt).size() >= WIDE) {
+                && wasRefusedAsTooWide(attempt, bagsOf(attempt).size())) {
             return;
         }
         String blamed = ranOutOfTime(attempt) ? attempt.bag() : null;
@@ -90,6 +89,10 @@ final class BlockedBags {
                 judge(bag, requireNonNullElse(turnedAway.remove(bag), List.of()));
             }
         }
+    }
+
+    static boolean wasRefusedAsTooWide(Attempt attempt, int bags) {
+        return ranOutOfTime(attempt) && attempt.decidedUs() - attempt.begunUs() < AT_ONCE_US && bags >= WIDE;
     }
 
     private Set<String> bagsOf(Attempt attempt) {

@@ -15,7 +15,8 @@ import org.rouse.verification.history.Times;
 import org.rouse.verification.room.Expected;
 
 /**
- * A rule that the scenario keeps expecting commits at least once a minute, unless an outage is in its way or it is refused as {@code overload}.
+ * A rule that the scenario keeps expecting commits at least once a minute, unless an outage is in its way or it is refused as {@code overload}
+ * or as too wide for its cell.
  * One starved rule hardly shows in a whole site's figures. An alarm is no excuse, and neither is a battery.
  */
 final class StarvedRules {
@@ -62,7 +63,9 @@ final class StarvedRules {
         return !Times.between(history.firings(rule), Commit::decidedUs, fromUs, toUs)
                         .isEmpty()
                 || Times.between(history.failures(rule), Attempt::decidedUs, fromUs, toUs).stream()
-                        .anyMatch(failure -> "overload".equals(failure.reason()));
+                        .anyMatch(failure -> "overload".equals(failure.reason())
+                                || BlockedBags.wasRefusedAsTooWide(
+                                        failure, history.devicesOf(rule.lines()).size()));
     }
 
     private static long atUs(Expected firing) {
