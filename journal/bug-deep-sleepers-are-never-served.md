@@ -11,7 +11,7 @@
 | A round of 5 s meets one slow slot of each valve, and nobody was renewed during it. | A prepare brings the quick pace. A device whose period is over a minute always attends for a minute. | 7 of 8 |
 | The allowance for drift shrank towards the window that a pong had named, though clocks part from the pong on. The tries ended before the slot. | Drift counts from the pong. | 8 of 8, in 288 to 326 s |
 
-**Tried and dropped.** The quick pace as soon as a part is expected. A match that flickers then broke `battery-bound` by a third.
+**Tried and dropped.** The quick pace as soon as a part is expected. A match that flickers then broke `battery-bound` by a third. And two ends of the attention for every device: with no receivers at the peak, 14% fewer firings were served. Only a period over a minute has them.
 
 **Cost.** Each of the twenty spends about an eighth of a day's allowance on such a firing. The first round mostly fails, and brings the quick pace for the next.
 

@@ -88,10 +88,9 @@ public final class ListenWindows {
     Downlink.Attend attend(int address, int forMs, boolean forSafety, long nowUs) {
         toldPeriodMs = pace.periodMs(forSafety, nowUs);
         int lastsMs = isDeepSleeper() ? LONGEST_ATTEND_MS : Math.max(forMs, ATTEND_FOR_MS + reserveMs(toldPeriodMs));
-        if (surelyUntilUs > nowUs) {
-            // The device may hear this though no answer comes.
+        if (isDeepSleeper() && surelyUntilUs > nowUs) {
+            // It may hear this though no answer comes. Any other device is found sooner in its next window.
             attentiveUntilUs = Math.max(attentiveUntilUs, nowUs + lastsMs * US_A_MS);
-            surelyUntilUs = Math.min(surelyUntilUs, nowUs + lastsMs * US_A_MS);
         }
         return new Downlink.Attend(address, lastsMs, toldPeriodMs, attendListenMs(), forSafety);
     }
