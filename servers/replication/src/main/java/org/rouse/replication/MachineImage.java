@@ -6,7 +6,7 @@ import org.rouse.replication.store.SharedFile;
 
 /**
  * A machine's state for a snapshot. The chunks are written with each snapshot, and a file only with the first that has it. A file that
- * one image leaves out may be deleted, so no later one may have it. Release 0.3.0 knows no files.
+ * one image leaves out may be deleted, so no later one may have it.
  */
 public record MachineImage(List<ByteString> chunks, List<SharedFile> files) {
     public static MachineImage of(List<ByteString> chunks) {

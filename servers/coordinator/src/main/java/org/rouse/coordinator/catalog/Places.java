@@ -37,14 +37,6 @@ public final class Places {
                 .orElse(Place.UNSTATED);
     }
 
-    /** The coordinators at a site, or in the data centres, with those that are leaving. */
-    public static List<String> nodesAt(Directory directory, String site) {
-        return directory.getCoordinatorsList().stream()
-                .filter(seat -> seat.getSite().equals(site))
-                .map(Seat::getNode)
-                .toList();
-    }
-
     /** The place as the directory already spells its site and room, since files may differ in letter case. */
     public static Place respelt(Directory directory, Place place) {
         return new Place(

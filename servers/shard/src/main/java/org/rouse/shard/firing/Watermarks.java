@@ -31,7 +31,7 @@ import org.rouse.tuples.Value;
  * time, and any other word is one at the time of its batch, unless it came with a backlog that may go on. Another building tells of its own bags when asked.
  */
 public final class Watermarks {
-    /** A gateway may answer a probe by itself for so long after it has heard the device. One of release 0.4.0 always does. */
+    /** A gateway may answer a probe by itself for so long after it has heard the device.  */
     private static final long HEARSAY_US = 1_000_000;
 
     private static final long BACKLOG_ENDS_US = HEARSAY_US + 200_000;

@@ -123,7 +123,7 @@ public final class ShardSender {
         }
     }
 
-    /** When this shard's steady clock showed what that one's showed then. Null if its leader, being of 0.3.0, tells no time. */
+    /** When this shard's steady clock showed what that one's showed then. Null until its leader has told the time. */
     public @Nullable Long toOwnUs(String building, long itsSteadyUs) {
         Long ownUs = peer(building).clock.toOwnUs(itsSteadyUs);
         return ownUs == null ? null : Long.valueOf(Math.min(ownUs, context.steadyUs()));
