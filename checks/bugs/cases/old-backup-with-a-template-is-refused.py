@@ -26,7 +26,9 @@ lab.commit('put h/notes ("later")')
 lab.program = ROUSE
 lab.kill("c1", signal.SIGTERM)
 lab.coordinator(1)
-until("the new cluster version", lambda: lab.call("GET", "/v1/status").get("cluster_version", 0) >= 5)
+until("the new cluster version", lambda: lab.call("GET", "/v1/status").get("cluster_version", 0) >= 6)
+lab.kill("gateway", signal.SIGTERM)
+lab.gateway()
 lab.must("apply", "site", "--patience", "120")
 said = lab.run("restore", "old.backup", "--yes", "--patience", "120")
 if "is of no use" in said:
