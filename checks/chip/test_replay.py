@@ -115,3 +115,10 @@ class ReplayTest(unittest.TestCase):
 
         self.assertEqual(code, 1)
         self.assertEqual([" differs" in difference for difference in result["differences"]], [True] * 3)
+
+    def test_an_empty_trace_or_another_file_for_the_image_does_not_pass(self):
+        empty = self.folder / "empty.trace"
+        empty.touch()
+
+        self.assertEqual(conform(empty)[1]["differences"], [f"{empty}: the trace is empty"])
+        self.assertIn("is not an image", rouse("conform", ROOT / "README.md", self.traces).stderr)

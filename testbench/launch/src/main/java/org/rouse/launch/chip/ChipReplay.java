@@ -66,6 +66,9 @@ public final class ChipReplay {
     }
 
     private Optional<String> play(Path trace, Path folder) throws IOException, InterruptedException {
+        if (Files.size(trace) == 0) {
+            return Optional.of("the trace is empty");
+        }
         Files.createSymbolicLink(folder.resolve("trace"), trace.toAbsolutePath());
         Process process = emulator.replay(folder);
         if (!process.waitFor(STARTING_SECONDS + Files.size(trace) / LEAST_BYTES_A_SECOND, TimeUnit.SECONDS)) {

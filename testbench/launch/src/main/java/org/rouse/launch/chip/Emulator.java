@@ -1,9 +1,11 @@
 package org.rouse.launch.chip;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,14 +13,15 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Starts QEMU's Cortex-M4 on an image. Whatever it has started ends with this process. */
 public final class Emulator {
     private static final String PROGRAM = "qemu-system-arm";
+    private static final byte[] ELF = {0x7F, 'E', 'L', 'F'};
 
     private final Path image;
     private final Set<Process> running = ConcurrentHashMap.newKeySet();
     private boolean closed;
 
-    public Emulator(Path image) {
-        if (!Files.isRegularFile(image)) {
-            throw new IllegalArgumentException("there is no image " + image + "; radio/chip/build makes one");
+    public Emulator(Path image) throws IOException {
+        if (!Files.isRegularFile(image) || !isElf(image)) {
+            throw new IllegalArgumentException(image + " is not an image; radio/chip/build makes one");
         }
         this.image = image.toAbsolutePath();
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
@@ -72,6 +75,12 @@ public final class Emulator {
     private synchronized void close() {
         closed = true;
         running.forEach(Process::destroyForcibly);
+    }
+
+    private static boolean isElf(Path file) throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            return Arrays.equals(in.readNBytes(ELF.length), ELF);
+        }
     }
 
     private static String quoted(Path path) {
