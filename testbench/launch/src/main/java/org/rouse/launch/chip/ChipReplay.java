@@ -22,7 +22,7 @@ public final class ChipReplay {
     private final Emulator emulator;
     private final ReplayCosts costs = new ReplayCosts();
 
-    /** @param differences one line for each trace that the image did not repeat to its end */
+    /** There is one difference for each trace that the image did not repeat to its end. */
     public record Result(int traces, List<String> differences, ReplayCosts.Summary costs) {}
 
     private ChipReplay(Emulator emulator) {

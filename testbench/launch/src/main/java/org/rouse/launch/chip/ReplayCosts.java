@@ -36,6 +36,8 @@ public final class ReplayCosts {
     public record Spread(String work, int count, int median, int p99, int most) {}
 
     /**
+     * The costs of all the traces.
+     *
      * @param liveBytes the most that a collection left in the heap
      * @param collectingShare of all the instructions
      */
