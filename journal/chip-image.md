@@ -50,6 +50,7 @@ The instructions are the median from a wake call to its vote, on a dozen devices
 | `-O2` for AES and the heap, and no check of the class in AES's rotation | 326,432 | 55,200 |
 | A division skipped when the account is far from being recorded, `Long::compare` in two trees, and no cache of `Integer`s | 327,008 | 53,200 |
 | `sizeOf` of a whole number by arithmetic | 327,424 | 52,700 |
+| *Not kept:* inlining into the cipher's modes, `Arrays` and `ByteWriter` too | 27,500 more | 1,000 fewer |
 
 The second row's parts went in together. By themselves, the array literals are about 15,000 bytes, and 5 KB of stack, since TeaVM passes
 660 longs as arguments. The firmware's changes were checked by replaying traces from before them.
