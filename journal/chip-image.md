@@ -59,7 +59,8 @@ On full devices, a stream for each event in each turn was most of the garbage. W
 and its median is 61,000 instructions instead of 130,000.
 
 What is left of the vote is flat: the cipher 15,000, software doubles 8,000, and allocation 5,000. The doubles cannot go without changing
-what the firmware does. Votes after a boot, or beside a backlog, take longer than those of the peak: 80,000 at most in 30 seeds of the soak.
+what the firmware does. Votes outside the peak can be over the budget. In 88 further seeds of the soak (70 from 2001, 8 of `--plant` from 501 and 10 of `--rooms` from 7), they took 75,000 at p99
+and 144,000 at most, which was not profiled. All 242,621 turns of those matched, through 1,384 boots.
 
 ## The live check
 
