@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +47,11 @@ final class PhaseFigures {
         TWO_BUILDINGS
     }
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Firing(long waitUs, long[] phasesUs, Set<Trait> traits) {}
+    private record Firing(long waitUs, Map<Phase, Long> phasesUs, Set<Trait> traits) {
+        long timeInUs(Phase phase) {
+            return phasesUs.getOrDefault(phase, 0L);
+        }
+    }
 
     private PhaseFigures() {}
 
@@ -59,7 +62,7 @@ final class PhaseFigures {
                 .toList();
         ObjectNode histograms = json.putObject("ms_histograms");
         for (Phase phase : Phase.values()) {
-            new Distribution(firings.stream().mapToLong(firing -> firing.phasesUs()[phase.ordinal()]))
+            new Distribution(firings.stream().mapToLong(firing -> firing.timeInUs(phase)))
                     .writeHistogramTo(histograms.putArray(UsageFigures.word(phase)));
         }
         Map<Long, List<Firing>> byWait = firings.stream()
@@ -72,9 +75,8 @@ final class PhaseFigures {
     private static void writeTotals(List<Firing> firings, ObjectNode row) {
         row.put("count", firings.size());
         for (Phase phase : Phase.values()) {
-            long totalUs = firings.stream()
-                    .mapToLong(firing -> firing.phasesUs()[phase.ordinal()])
-                    .sum();
+            long totalUs =
+                    firings.stream().mapToLong(firing -> firing.timeInUs(phase)).sum();
             row.put(UsageFigures.word(phase), Times.millis(totalUs));
         }
         for (Trait trait : Trait.values()) {
@@ -87,27 +89,34 @@ final class PhaseFigures {
     }
 
     /** A phase that was over before its turn, such as a lock that came with the report, takes no time. */
-    private static long[] phasesUs(Expected firing) {
+    private static Map<Phase, Long> phasesUs(Expected firing) {
         Commit commit = requireNonNull(firing.servedBy());
-        long dueUs = dueUs(firing);
-        long doneUs = dueUs + firing.waitUs();
-        long[] endsUs = {
-            commit.begunUs(),
-            commit.parts().stream()
-                    .map(CommittedPart::lock)
-                    .filter(Objects::nonNull)
-                    .mapToLong(lock -> lock.taken().atUs())
-                    .max()
-                    .orElse(dueUs),
-            Math.min(commit.begunUs() + commit.attempt().votingUs(), commit.decidedUs()),
-            commit.decidedUs(),
-            commit.followUps().isEmpty() ? doneUs : lastActUs(commit),
-            doneUs
-        };
-        long[] phasesUs = new long[endsUs.length];
-        Arrays.setAll(endsUs, at -> Math.min(doneUs, Math.max(endsUs[at], at == 0 ? dueUs : endsUs[at - 1])));
-        Arrays.setAll(phasesUs, at -> endsUs[at] - (at == 0 ? dueUs : endsUs[at - 1]));
+        long fromUs = dueUs(firing);
+        long doneUs = fromUs + firing.waitUs();
+        Map<Phase, Long> phasesUs = new EnumMap<>(Phase.class);
+        for (Phase phase : Phase.values()) {
+            long untilUs = Math.min(doneUs, Math.max(fromUs, endUs(phase, commit, doneUs)));
+            phasesUs.put(phase, untilUs - fromUs);
+            fromUs = untilUs;
+        }
         return phasesUs;
+    }
+
+    private static long endUs(Phase phase, Commit commit, long doneUs) {
+        return switch (phase) {
+            case REPORT -> commit.begunUs();
+            case WAKE ->
+                commit.parts().stream()
+                        .map(CommittedPart::lock)
+                        .filter(Objects::nonNull)
+                        .mapToLong(lock -> lock.taken().atUs())
+                        .max()
+                        .orElse(commit.begunUs());
+            case VOTE -> Math.min(commit.begunUs() + commit.attempt().votingUs(), commit.decidedUs());
+            case LOG -> commit.decidedUs();
+            case DELIVER -> commit.followUps().isEmpty() ? doneUs : lastActUs(commit);
+            case THEN -> doneUs;
+        };
     }
 
     private static long lastActUs(Commit commit) {
