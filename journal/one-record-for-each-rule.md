@@ -14,6 +14,6 @@ A new field had to be taught to each, and a forgotten one showed only as a bug.
 **Phases.** A stored phase (idle, timing, due, firing, served) was considered for the leader, and left. A late reading can turn any phase into any other, so each review has to work it out anyway.
 That result is now a type, `MatchTrigger.Need`, apart from the acting on it. It did not shorten the class.
 
-**Size.** The records take about 65 lines more than the code that they replace. The gain is one place, and not fewer lines.
+**Size.** The records take 149 lines more than the code that they replace. The gain is one place, and not fewer lines.
 
 **For the speed work.** Every change of a bag reaches a rule through `Trigger.noteChange`, so a test of whether it can change the answer belongs there. `MatchHistory.needsTheLog` alone decides whether a timeline is logged.
