@@ -34,7 +34,7 @@ final class FakeBoard implements Board {
     final Map<Integer, Value> sensors = new HashMap<>();
     final Map<Integer, Value> outputs = new HashMap<>();
     final List<Value> moves = new ArrayList<>();
-    /** A slice of an erase counts as a write of no bytes. */
+    /** The first and last slices of an erase count as writes of no bytes. The others change nothing here. */
     final List<Integer> writeSizes = new ArrayList<>();
 
     Consumer<Frame> air = frame -> {};
@@ -228,9 +228,13 @@ final class FakeBoard implements Board {
     public void eraseFlash(int page, int slice) {
         byte[] bytes = new byte[slice == ERASE_SLICES - 1 ? PAGE_BYTES : 0];
         Arrays.fill(bytes, BLANK);
-        writeSizes.add(0);
         flashFreeUs = Math.max(flashFreeUs, nowUs) + 1000;
-        at(flashFreeUs, () -> finishWrite(page * PAGE_BYTES, bytes));
+        if (slice == 0 || bytes.length > 0) {
+            writeSizes.add(0);
+            at(flashFreeUs, () -> finishWrite(page * PAGE_BYTES, bytes));
+        } else {
+            at(flashFreeUs, () -> firmware.flashWritten());
+        }
     }
 
     @Override
