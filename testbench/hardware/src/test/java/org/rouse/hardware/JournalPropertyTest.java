@@ -1,7 +1,9 @@
 package org.rouse.hardware;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.device.BoardFlash.CHUNK_BYTES;
 import static org.rouse.device.BoardFlash.FLASH_BYTES;
+import static org.rouse.device.BoardFlash.PAGE_BYTES;
 import static org.rouse.hardware.JournalModel.DEVICE;
 import static org.rouse.hardware.JournalModel.FULL_BYTES;
 
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -61,6 +64,57 @@ class JournalPropertyTest {
         MemoryFlash bytes = new MemoryFlash();
         bytes.write(0, disk.afterPowerCut(random));
         run(new NorFlash(bytes, 8), model, random, 1_200, 1);
+    }
+
+    /** These writes are few, and only rare tears of them matter, so each is torn many times. */
+    @Test
+    void tornCheckpointsMarksAndFirstRecordsOfPagesNeverDecideWhatIsKept() {
+        SplittableRandom random = new SplittableRandom(1);
+        JournalModel model = new JournalModel(200);
+        JournalBench bench = boot(new NorFlash(new MemoryFlash(), 8), model);
+        for (int turn = 0; turn < 1_500; turn++) {
+            model.randomTurn(bench.journal(), random);
+            for (; bench.isBusy(); bench.step()) {
+                boolean beginsPage = bench.roomInPage() > PAGE_BYTES - CHUNK_BYTES;
+                int tears = bench.isErasing() ? 0 : model.isConfirmed() ? 20 : beginsPage ? 100 : 0;
+                for (int tear = 0; tear < tears; tear++) {
+                    JournalModel ofCopy = new JournalModel(model);
+                    JournalBench copy = boot(bench.afterPowerCut(random), ofCopy);
+                    goOnAndCutAgain(copy, ofCopy, random);
+                    while (copy.isBusy() || eraseSome(copy)) {
+                        copy.step();
+                    }
+                    goOnAndCutAgain(copy, ofCopy, random);
+                }
+            }
+        }
+    }
+
+    /** Each spell of power is long enough for an erase, and too short for a checkpoint. */
+    @Test
+    void aFullDeviceThatNeverFinishesACheckpointGoesOnOnceItsPowerLasts() {
+        SplittableRandom random = new SplittableRandom(1);
+        JournalModel model = new JournalModel(FULL_BYTES);
+        JournalBench bench = boot(new NorFlash(new MemoryFlash(), 8), model);
+        while (model.bytes() < FULL_BYTES - 100) {
+            model.randomTurn(bench.journal(), random);
+            bench.step();
+        }
+        for (int step = 1; step <= 30_000; step++) {
+            if (!bench.journal().isBusy()) {
+                model.shortTurn(bench.journal());
+            }
+            bench.step();
+            bench = step % 200 == 0 ? boot(bench.afterPowerCut(random), model) : bench;
+        }
+        assertThat(model.isConfirmed()).isFalse();
+        goOnAndCutAgain(bench, model, random);
+    }
+
+    private static boolean eraseSome(JournalBench bench) {
+        bench.journal().radioSends();
+        bench.step();
+        return bench.isBusy();
     }
 
     private static JournalModel modelFor(long seed) {
