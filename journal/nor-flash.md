@@ -69,7 +69,8 @@ The report takes the most worn page's erases less one, or the bytes over the fla
 ## Tests
 `JournalPropertyTest` cuts a copy of the flash at every step. `EarlierFlashTest` does so for the conversion of six images that 0.4.1 wrote.
 The random runs caught 10 of 13 planted bugs. They missed an unsealed checkpoint, a record put before a torn one, and a reserve of one page,
-which each need a rare tear at a rare write, or a long run of cuts. Two directed tests now do those.
+which each need a rare tear at a rare write, or a state that grows during a checkpoint. Directed tests now do those. I first guessed that a full device would
+show the last, but its checkpoint of two pages holds the reserve by itself.
 
 A soak's seed writes too little to reach an erase on new flash, so its devices now start on used flash, and `Brownouts` aims cuts at writes. 300 seeds then
 tore 446 writes and 918 erases. One failed, and the check was wrong: it knew a boot's replayed hold by its coming exactly 2 ms after the boot, and that is

@@ -111,6 +111,27 @@ class JournalPropertyTest {
         goOnAndCutAgain(bench, model, random);
     }
 
+    /** Its records leave no pause, so the checkpoint of one page is still unwritten when a boot would need two. */
+    @Test
+    void aDeviceThatFillsUpDuringACheckpointHasRoomForALargerOne() {
+        SplittableRandom random = new SplittableRandom(1);
+        JournalModel model = new JournalModel(FULL_BYTES);
+        JournalBench bench = boot(new NorFlash(new MemoryFlash(), 8), model);
+        while (bench.bytesWritten() < FLASH_BYTES) {
+            if (bench.bytesWritten() < 3 * PAGE_BYTES) {
+                model.shortTurn(bench.journal());
+            } else if (!bench.journal().isBusy()) {
+                model.randomTurn(bench.journal(), random);
+            }
+            bench.step();
+            if (model.bytes() > PAGE_BYTES) {
+                JournalModel ofCopy = new JournalModel(model);
+                goOnAndCutAgain(boot(bench.afterPowerCut(random), ofCopy), ofCopy, random);
+            }
+        }
+        assertThat(model.bytes()).isGreaterThan(PAGE_BYTES);
+    }
+
     private static boolean eraseSome(JournalBench bench) {
         bench.journal().radioSends();
         bench.step();
