@@ -61,9 +61,8 @@ public final class BuildingMoment {
 
     /**
      * Makes each commit whole: the prepared branches with these tokens, and what is owed after {@code then}, are saved as
-     * carried out. It uses the moment up.
-     *
-     * @param keepsStages whether the image also tells a restore how to take those stages back, and go on with them in their order
+     * carried out. The image also tells a restore how to take those stages back, and go on with them in their order.
+     * It uses the moment up.
      */
     public Saved save(Set<Long> committed, LongSupplier storeIds) {
         ShardState later = stateSnapshot.revive();
