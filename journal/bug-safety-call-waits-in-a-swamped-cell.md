@@ -23,7 +23,9 @@
 | The lockdown, at 90 | 19.5 s | 1.8 s |
 | Badges' attempts that aborted, at 90 | 52 | 0 |
 
-FIGURES
+Over six seeds at 90 events a second, the calls' p99 is 680 ms, and 797 ms beside lockdowns. Twelve lockdowns took 1.4 s at the median, and two took over 2 s: 2.05 and 2.35 s.
+
+The calm peak never reaches the ration. Eight runs of six cells have a p99 of 248 ms against 250, and cost 0.9% more charge, with the round's other changes. With the radio's alone they had 241 ms, and 1.3% less.
 
 **What is left.** Firmware of 0.4.1 is not spaced. Nor is a device that a `safety` rule names, whatever it reports. At 300 events a second a part still showed `applied` late.
 

@@ -30,8 +30,8 @@ final class AttendPace {
         wantedUs = nowUs;
     }
 
-    /** A part has been sent to it, and may need more tries than a slow pace gives. If its round fails, its shard rations it. */
-    void asked() {
+    /** Its listening has served a part. If that fails, its shard rations it. */
+    void used() {
         unusedUs = 0;
     }
 

@@ -114,6 +114,13 @@ public final class ListenWindows {
         return periodUs > LONGEST_ATTEND_MS * US_A_MS;
     }
 
+    /** A prepare has gone to it. A deep sleeper's partners have waited too long for its slow pace to cost them round after round. */
+    void asked() {
+        if (isDeepSleeper()) {
+            pace.used();
+        }
+    }
+
     /** Whether it listens more rarely than its use deserves. */
     public boolean isTooSlow(long nowUs) {
         return attendPeriodMs > pace.periodMs(false, nowUs);

@@ -82,7 +82,7 @@ public final class OutgoingFrame {
     public boolean addPrepare(Peer peer, Part part, Hints hints) {
         boolean whole = part.packPrepare(peer.floor, hints, item -> add(peer, item));
         if (whole) {
-            peer.listenWindows().pace.asked();
+            peer.listenWindows().asked();
         }
         return whole;
     }

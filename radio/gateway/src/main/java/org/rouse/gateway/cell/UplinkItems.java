@@ -159,6 +159,7 @@ final class UplinkItems {
             }
             passed.setWaitedMs(isOurs ? (int) (part.sentAfterUs() / 1_000) : 0);
             part.enter(Stage.VOTED, nowUs);
+            peer.listenWindows().pace.used();
         }
         if (part != null && locked) {
             part.heardLocked(vote, false);
