@@ -39,6 +39,8 @@ These details were noted while 0.4.0 was being built. The manual leaves them out
 
 ### How it works
 
+This is the design of 0.4.0. [What counts towards the level](penalties.md#the-ration) has changed since.
+
 Each device keeps a **level**, counted in days of its allowance. The level rises by what the device spends on transactions, and falls
 by 0.17 in each hour. It is kept in flash. A device that is ahead of its allowance tells its shard the level, on frames that go anyway.
 

@@ -15,8 +15,11 @@ public record Spender(int cause, Kind kind, boolean urgent, long timeUs, boolean
     public enum Kind {
         /** A rule on a handful of devices that takes a device's events. */
         EVENTS(0),
-        /** A rule on a handful of devices whose readings only have to fit. Slowed, it misses matches. */
-        CONDITIONS(0.25),
+        /**
+         * A rule on a handful of devices whose readings only have to fit. Slowed, it misses matches. The share lets a room three poor
+         * hops out change every second for an hour, in two stages.
+         */
+        CONDITIONS(0.125),
         /** Any other rule that follows a state. A later firing does the work of those that were left out. */
         READINGS(1),
         /** A client, or any other rule. */

@@ -43,7 +43,7 @@ class LastingLoadTest {
     void aFarRoomThatChangesEverySecondIsServedForAnHoursWorthOfItsAllowance() {
         stage.allowanceUa(1)
                 .device("a/presence", "sensor", "2")
-                .allowanceUa(0.5)
+                .allowanceUa(0.2)
                 .actuators("a/light")
                 .rules("""
             rule on
@@ -61,7 +61,7 @@ class LastingLoadTest {
         LongStream.rangeClosed(1, 600).forEach(step -> stage.sample(step * 1_500, "a/presence", step % 2, ""));
         Played played = stage.play(905);
 
-        assertThat(played.totalEnergy("a/light").days()).isGreaterThan(3);
+        assertThat(played.totalEnergy("a/light").days()).isGreaterThan(9);
         assertThat(played.moves("a/light")).hasSize(600);
     }
 
@@ -69,13 +69,13 @@ class LastingLoadTest {
     void aChatteringConditionIsStillSlowed() {
         stage.allowanceUa(6_000)
                 .device("a/presence", "sensor", "0")
-                .allowanceUa(0.3)
+                .allowanceUa(0.15)
                 .actuators("a/light");
         stage.rules("rule on\nwhen\n rd a/presence (\"v\", 1)\ndo\n put a/light (\"v\", 1)\nend");
         LongStream.rangeClosed(1, 2_400).forEach(step -> stage.sample(step * 500, "a/presence", step % 2, ""));
         Played played = stage.play(1_205);
 
-        assertThat(played.totalEnergy("a/light").days()).isBetween(5.0, 8.0);
+        assertThat(played.totalEnergy("a/light").days()).isBetween(10.0, 16.0);
         assertThat(played.moves("a/light")).hasSizeLessThan(900);
     }
 

@@ -30,7 +30,7 @@ import org.rouse.verification.history.Times;
  * none of its parts committed          a quarter in an hour
  * only those of rules on readings      two in an hour, and that quarter
  * any                                  three in an hour, and seven in a day
- * a small rule's on conditions         four times those
+ * a small rule's on conditions         eight times those
  * a small rule's on events             no limit
  * </pre>
  *
@@ -57,7 +57,7 @@ final class BatteryBound {
     /** A rule on fewer devices is small. */
     private static final int WIDE = 16;
 
-    private static final int FOR_CONDITIONS = 4;
+    private static final int FOR_CONDITIONS = 8;
 
     private final DeviceHistory device;
     private final Map<String, String> rulesByTxn;
