@@ -81,4 +81,5 @@ A first version called a device for ever if its unasked vote could not serve, si
 ## Still open
 
 When some 130 far devices of a colliding cell boot at once, their reports drown each other: about one in ten is heard, and each repeats every 3 s. Rooms then wait 35 to 80 s, and in some runs a lock or a command overran its bound.
+In one trace they sent 2,155 frames in the first seconds, and 10 were heard. [Spacing](bug-safety-call-waits-in-a-swamped-cell.md) does not help, since a device must be heard to be told: 7 runs of 8 are late with it and without. Untried: a booted device that waits to be called.
 `ShortOfAirtimeTest` has the expected failure. Such a cell can also stay behind for half a minute after an outage of its coordinators, as in seed 61500014.

@@ -27,6 +27,8 @@ Over six seeds at 90 events a second, the calls' p99 is 680 ms, and 797 ms besid
 
 The calm peak never reaches the ration. Eight runs of six cells have a p99 of 248 ms against 250, and cost 0.9% more charge, with the round's other changes. With the radio's alone they had 241 ms, and 1.3% less.
 
+**Cost.** A far cell with hidden pairs reaches the ration after an outage, and a spaced button's backlog then drains more slowly. In 12 such runs, 17 of its 159 later events expired and were recorded as `missed`, against none. But a lock overran its bound in one run, against seven. Capping the spacing at a second changed neither.
+
 **What is left.** Firmware of 0.4.1 is not spaced. Nor is a device that a `safety` rule names, whatever it reports. At 300 events a second a part still showed `applied` late.
 
 **Tests.** `SwampedCellTest` and `SpacingTest`. Rough bursts of rooms reach the ration too.
