@@ -137,7 +137,7 @@ final class GatewayGauge {
             beginPeriod(sums, cameUs);
         }
         // The leader's own lag is no gateway's fault.
-        tripsTimesSpans += bounded(tripUs - context.leaderLag().worstUs()) * (cameUs - sampledUs);
+        tripsTimesSpans += bounded((double) (tripUs - context.leaderLag().worstUs())) * (double) (cameUs - sampledUs);
         sampledUs = cameUs;
         double spanUs = (double) (cameUs - periodFromUs);
         if (spanUs >= PERIOD_US) {
