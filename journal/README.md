@@ -24,6 +24,9 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Aggregates, loops and settings are store bags](sequences-as-store-bags.md)
 - [Tests of a site's rules](rule-tests.md)
 - [Only a seen reading ends a match](only-a-seen-reading-ends-a-match.md)
+- [A cascade's length is logged where it waits](logged-cascades.md)
+- [One record for each rule](one-record-for-each-rule.md)
+- [A timeline keeps true times across an edit](true-times-across-an-edit.md)
 
 ### Transactions
 
@@ -35,6 +38,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Values that go to actuators](sent-values.md)
 - [The answers for keys on disk](keys-on-disk.md)
 - [A round's states, and the commit path's invariants](round-states.md)
+- [Kinds of work, and a branch's state](kinds-of-work.md)
 
 ### Holds, stages and interlocks
 
@@ -44,6 +48,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [One start for the timed holds of a stage](shared-starts.md)
 - [Interlocks](interlocks.md)
 - [A `safety` put latches its output](safety-latch.md)
+- [One output, and one judge](one-output-one-judge.md)
 
 ### The radio
 
@@ -57,6 +62,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A radio on which frames collide](contended-radio.md)
 - [The worst links, and the way to the radio's limit](worst-links.md)
 - [Each life of a device marks its frames](marked-lives.md)
+- [A far crowd's votes are drawn by calls](gathering-a-crowds-votes.md)
+- [`plan` refuses a rule that its cell cannot carry reliably](refusing-wide-rules.md)
 
 ### Devices and batteries
 
@@ -66,6 +73,9 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Rationing waste, not work](battery-ration.md)
 - [One breaker in place of blame](breaker.md)
 - [The cold start](cold-start.md)
+- [The chip's own garbage collector](chip-heap.md)
+- [The firmware as an image for a Cortex-M4](chip-image.md)
+- [The journal on NOR flash](nor-flash.md)
 
 ### Wired equipment
 
@@ -113,6 +123,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Rolling only from 0.3.0](rolling-only-from-0.3.0.md)
 - [A table of stored state against lifecycle paths](lifecycle-table.md)
 - [A time is measured, or unknown](measured-time.md)
+- [A cell goes to the gateway that serves it better](gateway-choice.md)
+- [Rolling only from 0.4.1](rolling-only-from-0.4.1.md)
 
 ### Several sites
 
@@ -132,6 +144,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [The campus on two cores](small-coordinators.md)
 - [Buildings rest](rest.md)
 - [What the fixes of wrong answers cost the main job](cost-of-the-right-answers.md)
+- [References in place of names](references-to-bags.md)
 
 ### Overload
 
@@ -139,6 +152,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Falling behind without collapsing](falling-behind.md)
 - [Admitting work at its source](credits.md)
 - [The collapse was congestion](congestion.md)
+- [A penalty ends with its cause](penalties.md)
 
 ### API, console and security
 
@@ -188,6 +202,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Runs on separate machines before 0.4.0](earlier-deployments.md)
 - [Benchmarks before 0.4.0](earlier-benchmarks.md)
 - [Measuring the finished whole](final-runs.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Bugs
 
@@ -360,6 +375,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [console-hides-an-overlap](bug-console-hides-an-overlap.md)
 - [console-shows-unconfirmed-values](bug-console-shows-unconfirmed-values.md)
 - [why-shows-an-old-reading](bug-why-shows-an-old-reading.md)
+- [A node with no connection left shut out `safety`](bug-connections-shut-out-safety.md)
 
 ### Backups and recovery
 
@@ -458,6 +474,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A device with a tiny allowance spent more than the table allows](bug-tiny-allowance-is-overrun.md)
 - [A rule that waited for a store tuple drained a device with no wake-up receiver](bug-waiting-rule-drains-deaf-device.md)
 - [A wide rule's waste was underbooked](bug-wide-rule-waste-is-underbooked.md)
+- [A busy door stopped opening](bug-busy-door-stays-shut.md)
 
 ### Holds, stages and interlocks
 
@@ -714,6 +731,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [An older start undid a later stop](bug-stop-is-overtaken-by-an-older-start.md)
 - [Rules with two homes served one device's events out of order](bug-events-of-two-homes-are-not-ordered.md)
 - [A rule in another building sees a reading beside an old aggregate](bug-far-rule-sees-an-old-aggregate.md)
+- [A rule kept an aggregate's value that never came](bug-rule-keeps-a-value-that-never-came.md)
 
 ### Modbus and BACnet
 
@@ -808,6 +826,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A wide read was neither served nor refused](bug-wide-read-never-commits.md)
 - [A gateway that had returned never got its cell back](bug-cell-stays-on-its-backup.md)
 - [A wiped button lost its logged events in silence](bug-wipe-drops-logged-events.md)
+- [A rule on long sleepers never committed](bug-deep-sleepers-are-never-served.md)
+- [A `safety` call waited for seconds while badges swamped its cell](bug-safety-call-waits-in-a-swamped-cell.md)
 
 ### Replication and overload
 
@@ -851,6 +871,10 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A coordinator that woke slowly still committed old commands](bug-slow-thaw-commits-a-command-twice.md)
 - [The status calls the only bridge safe to restart](bug-status-calls-the-only-bridge-safe.md)
 - [An error that met every leader's tick left its building without one (partly open)](bug-unblamed-error-leaves-no-leader.md)
+- [The p99 stayed high after a restart](bug-p99-stays-high-after-a-restart.md)
+- [A slow disk counted as a spare](bug-slow-disk-counts-as-a-spare.md)
+- [Rules stayed out after a slow log](bug-slow-log-locks-rules-out.md)
+- [Earlier stalls slowed a failover](bug-stalls-slow-the-next-failover.md)
 
 ### Security
 
@@ -964,6 +988,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [`where has` dropped a line with no warning](bug-where-has-drops-a-line-without-warning.md)
 - [A replay left out a command that came just before its end](bug-replay-omits-its-last-command.md)
 - [A reason passes for a rollback](bug-why-passes-for-a-rollback.md)
+- [A new device inherited a latch](bug-new-device-inherits-a-latch.md)
+- [A rename raised `missed` for a far rule that then fired](bug-rename-misses-a-far-match.md)
 
 ### Tests and checks
 
