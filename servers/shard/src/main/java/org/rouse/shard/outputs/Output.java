@@ -162,7 +162,7 @@ public final class Output {
                 && !outlook(outputs.nowUs() - ANSWER_AGE_US).lingering().containsValue(Doubt.HOLD_UNCONFIRMED);
     }
 
-    /** @param aliveUs the device had power at this time or later, and so has ended the brief holds that were over by then */
+    /** What may drive it, given that its device had power at {@code aliveUs} or later, and so has ended the brief holds that were over by then. */
     public OutputOutlook outlook(long aliveUs) {
         long nowUs = outputs.nowUs();
         DeviceSpec spec = outputs.spec(name);
