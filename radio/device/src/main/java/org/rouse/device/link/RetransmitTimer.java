@@ -229,7 +229,7 @@ final class RetransmitTimer {
         if (brief().repeatsAtCalls()
                 && !memory.hasOffer()
                 && restsAfterUs == 0
-                && (brief().asks() > 0 || nowUs - spokeUs < REPEATS_FOR_LISTENS * brief().listenMs() * MS)
+                && (brief().asks() > 0 || nowUs - spokeUs < brief().listenMs() * MS * REPEATS_FOR_LISTENS)
                 && nowUs - spokeUs > brief().guardMs() * MS + queuesUs() * 4 / 3) {
             enter(State.WAITING);
             outbox.waitForTurn(brief().turnMs() * MS);
