@@ -34,12 +34,12 @@ final class RecordBytes {
         int end = record.length - CHECKSUM_BYTES;
         int start = end - changes.length;
         for (int at = 0; at < start; at++) {
-            record[at] = (byte) (changes.length >> 7 * at & 0x7F | (at + 1 < start ? 0x80 : 0));
+            record[at] = (byte) (((changes.length >> (7 * at)) & 0x7F) | (at + 1 < start ? 0x80 : 0));
         }
         System.arraycopy(changes, 0, record, start, changes.length);
         long checksum = checksum(position, changes, 0, changes.length);
         for (int at = 0; at < CHECKSUM_BYTES; at++) {
-            record[end + at] = (byte) (checksum >> 8 * (CHECKSUM_BYTES - 1 - at));
+            record[end + at] = (byte) (checksum >> (8 * (CHECKSUM_BYTES - 1 - at)));
         }
         return record;
     }
@@ -48,7 +48,7 @@ final class RecordBytes {
     static int claimedLength(byte[] bytes, int from) {
         int length = 0;
         for (int at = 0; at < MOST_LENGTH_BYTES && from + at < bytes.length; at++) {
-            length |= (bytes[from + at] & 0x7F) << 7 * at;
+            length |= (bytes[from + at] & 0x7F) << (7 * at);
             if (bytes[from + at] >= 0) {
                 return size(length) == at + 1 + length + CHECKSUM_BYTES ? length : 0;
             }
@@ -71,7 +71,7 @@ final class RecordBytes {
         CRC32 crc = new CRC32();
         crc.update(CHECKSUM_SEED);
         for (int at = POSITION_BYTES - 1; at >= 0; at--) {
-            crc.update((int) (position >> 8 * at) & 0xFF);
+            crc.update((int) (position >> (8 * at)) & 0xFF);
         }
         crc.update(bytes, from, length);
         return crc.getValue();
@@ -79,13 +79,13 @@ final class RecordBytes {
 
     /** Names a record on the debug port. The checksum tells it from one at that position before a wipe. */
     static long stamp(long position, byte[] record) {
-        return checksumAt(record, record.length - CHECKSUM_BYTES) << 32 ^ position;
+        return (checksumAt(record, record.length - CHECKSUM_BYTES) << 32) ^ position;
     }
 
     private static long checksumAt(byte[] bytes, int from) {
         long checksum = 0;
         for (int at = 0; at < CHECKSUM_BYTES; at++) {
-            checksum = checksum << 8 | bytes[from + at] & 0xFF;
+            checksum = (checksum << 8) | (bytes[from + at] & 0xFF);
         }
         return checksum;
     }

@@ -63,7 +63,7 @@ final class Wear {
      * short to show that has only the bytes, spread over the pages as the journal spreads them.
      */
     private static double pageWear(Energy energy) {
-        return Math.max(energy.nvErases() - 1, energy.nvBytes() / FLASH_BYTES);
+        return Math.max(energy.nvErases() - 1.0, energy.nvBytes() / FLASH_BYTES);
     }
 
     private static void writeYears(ObjectNode json, Collection<Energy> totals, ToDoubleFunction<Energy> lifeS) {
