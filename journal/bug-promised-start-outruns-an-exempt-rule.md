@@ -26,6 +26,10 @@ The pump then started against a valve that its own leader knew to be shut, after
 `b` cannot tell them apart, and asking again only moves the gap to after the answer. Nor can `a`, when the leak comes, tell whether `b` has already lit its lamp.
 So one of three things must give: the exempt rule does not wait, no command is given in a breach, or every part of a commit is applied.
 
+These two runs assume that `b` decides. If `a` did, it would judge and commit in one step, and nothing would give. So for a commit with exposed commands in one building the limit is a choice:
+a transaction's home is its first bag's building, and its author can avoid the race by naming a bag of `a` first. It is forced only when two buildings each have an exposed command.
+Whichever decides, the other is then `a` in the runs above.
+
 | Option | Why not, or why |
 |---|---|
 | The exempt rule waits for the home. | A leak would run for as long as a line is down. |
@@ -40,7 +44,7 @@ When such a branch commits, it is judged once more. Each part that is still unsa
 It shows as `dropped`, and holds up later stages until its alarm is acknowledged. A follow-up's part stays owed instead, and goes ahead once it is safe.
 
 Two things had to follow. A participant used to tell its devices of a commit before its own log had it. A next leader could then have withheld a part that was already applied,
-so an exposed branch waits for its log, which costs it one append. And nothing is prepared on top of an exposed branch, since it could rest on a command that is never given.
+so an exposed branch waits for its log, which costs it one append. So does a branch that needed its exemption ([why](bug-next-leader-forgets-an-exempt-command.md)). And nothing is prepared on top of an exposed branch, since it could rest on a command that is never given.
 
 **Limit.** The rest of the commit stands. The promises page says so.
 

@@ -8,6 +8,7 @@ import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Interlock;
 import org.rouse.shard.interlock.InterlockJudge;
 import org.rouse.shard.state.InterlockIndex;
@@ -28,7 +29,7 @@ class ExposedPromiseTest {
                         List.of(
                                 new Interlock.Term(List.of("a/fan"), "v", on),
                                 new Interlock.Term(List.of("a/lamp"), "v", on)),
-                        List.of("light")))));
+                        List.of("light", "far-light")))));
         List.of("a/fan", "a/lamp").forEach(device -> campus.gateway("a").sample(device, 0));
         campus.pass(500);
         campus.gateway("b").mute.add("b/lamp");
@@ -62,6 +63,54 @@ class ExposedPromiseTest {
         assertThat(campus.gateway("a").told).contains("release a/fan").doesNotContain("commit a/fan");
         assertThat(campus.alarms("a")).contains("dropped a/fan");
         assertThat(TestCampus.decision(reader).getOutcome()).isEqualTo(Outcome.ABORTED);
+    }
+
+    /** The exempt rule runs in b too. Its commit reaches a leader that fails before logging it, and the next hears of the start first. */
+    @Test
+    void noStartFollowsAnExemptCommandThatOnlyTheLastLeaderKnewOf() {
+        campus.installWith(
+                "b",
+                BuildingPlan.newBuilder()
+                        .addRules(
+                                "rule far-light\n priority safety\nwhen\n rd b/co2 (\"v\", 9)\ndo\n put a/lamp (\"v\", 1)\nend\n"));
+        List<ShardReply> start = start();
+        campus.slowerFromUs.put("b", 50_000L);
+        campus.gateway("b").sample("b/co2", 9);
+        for (int ms = 0; ms < 1_000 && campus.outcomes("far-light").isEmpty(); ms++) {
+            campus.pass(1);
+        }
+        campus.log("a").stalled = true;
+        campus.stalledUntilUs.put("a", campus.clock.nowUs() + 1_000_000);
+        campus.pass(100);
+        campus.deaf.add("a");
+        campus.gateway("b").mute.clear();
+        campus.pass(1_000);
+        campus.log("a").electAnother();
+        campus.deaf.clear();
+        campus.pass(10_000);
+
+        assertThat(campus.outcomes("far-light")).containsExactly(Outcome.COMMITTED);
+        assertThat(TestCampus.decision(start).getOutcome()).isEqualTo(Outcome.COMMITTED);
+        assertThat(campus.gateway("a").told.stream()
+                        .filter(word -> word.startsWith("commit "))
+                        .distinct())
+                .as("the exempt command comes last")
+                .endsWith("commit a/lamp");
+    }
+
+    @Test
+    void aWithheldSafetyPutIsNotSaidToHaveEndedAHold() {
+        campus.submit("held", "hold a/fan (\"v\", 0)", Urgency.MANUAL);
+        campus.pass(500);
+        campus.submit("start", "put b/lamp (\"v\", 1); put a/fan (\"v\", 80)", Urgency.SAFETY);
+        campus.pass(200);
+        campus.stalledUntilUs.put("a", campus.clock.nowUs() + 2_000_000);
+        campus.gateway("a").sample("a/co2", 9);
+        campus.pass(200);
+        campus.gateway("b").mute.clear();
+        campus.pass(10_000);
+
+        assertThat(campus.alarms("a")).contains("dropped a/fan").doesNotContain("hold-ended a/fan");
     }
 
     @Test

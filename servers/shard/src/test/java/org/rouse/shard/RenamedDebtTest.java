@@ -2,8 +2,10 @@ package org.rouse.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.rules.RuleText;
@@ -29,9 +31,24 @@ class RenamedDebtTest {
         assertThat(campus.alarms("a")).contains("missed after");
     }
 
+    @Test
+    @KnownBug(name = "renamed-taker-raises-missed", failsWith = "the alarms of a rule that fired")
+    void aRuleThatTakesItsFarTupleFiresWithoutAnAlarm() {
+        TestCampus campus = renamed("get", 0, false);
+
+        assertThat(campus.outcomes("after")).containsExactly(Outcome.COMMITTED);
+        assertThat(campus.alarms("a"))
+                .as("the alarms of a rule that fired")
+                .noneMatch(alarm -> alarm.startsWith("missed"));
+    }
+
     private static TestCampus renamed(int wanted, boolean failsOver) {
-        String before = rule("before", "b/tokens (_)");
-        String after = rule("after", "b/count (\"n\", " + wanted + ")");
+        return renamed("rd", wanted, failsOver);
+    }
+
+    private static TestCampus renamed(String verb, int wanted, boolean failsOver) {
+        String before = rule("before", verb + " b/tokens (_)");
+        String after = rule("after", verb + " b/count (\"n\", " + wanted + ")");
         TestCampus campus = new TestCampus(before);
         campus.gateway("a").mute.add("a/fan");
         campus.submit("put a/store (1)");
@@ -55,7 +72,7 @@ class RenamedDebtTest {
     }
 
     private static String rule(String name, String far) {
-        return RuleText.print(RuleText.parseRule("rule " + name + "; priority safety; when; rd a/store (1); rd " + far
+        return RuleText.print(RuleText.parseRule("rule " + name + "; priority safety; when; rd a/store (1); " + far
                 + "; do; put a/fan (\"v\", 1); end"));
     }
 }

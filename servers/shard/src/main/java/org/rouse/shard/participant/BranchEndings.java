@@ -72,11 +72,12 @@ final class BranchEndings {
         }
         chains.committed(branch);
 
-        resolve(branch, true, guard.withheld(branch));
+        List<Dropped> withheld = guard.withheld(branch);
+        resolve(branch, true, withheld);
 
         reservations.committed(branch);
 
-        guard.committed(branch);
+        guard.committed(branch, withheld);
         for (Branch successor : List.copyOf(branch.successors)) {
             successor.predecessors.remove(branch);
             successor.restsOn.remove(branch);

@@ -26,6 +26,7 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 
 /** Puts branches before the {@link Judge}, as they bind and again with their votes, and carries out what it says. */
@@ -97,9 +98,11 @@ final class BranchGuard {
     }
 
     /** Raises the alarms of the branch's judgment, in the entry of its commit. */
-    void committed(Branch branch) {
+    void committed(Branch branch, List<Dropped> withheld) {
         for (BagClaim claim : branch.claims.values()) {
-            for (Effect effect : claim.movesHolds ? claim.effects : List.<Effect>of()) {
+            boolean movedHolds = claim.movesHolds
+                    && !Lists.any(withheld, part -> part.getDevice().equals(claim.bag));
+            for (Effect effect : movedHolds ? claim.effects : List.<Effect>of()) {
                 if (effect instanceof Effect.Hold release && release.preempts() != null) {
                     raise(
                             "hold-ended",

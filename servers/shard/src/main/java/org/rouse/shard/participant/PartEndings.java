@@ -49,7 +49,8 @@ final class PartEndings {
         if (commit && claim.writes) {
             Invariants.check(part.served.size() == 1, "a part that writes serves one transaction");
             claims.remove(part);
-            if (claim.branch.state.isPrepared() && !claim.branch.exposed) {
+            // A next leader must know what was withheld, and which exempt commands have been given.
+            if (claim.branch.state.isPrepared() && !claim.branch.exposed && claim.branch.exemptions.isEmpty()) {
                 orders.commitAsHomeHas(part.device, part.number, DeviceOrders.effort(claim.branch));
             } else {
                 orders.commit(part.device, part.number, DeviceOrders.effort(claim.branch));

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordLine;
@@ -92,6 +93,24 @@ class OvertakenByExemptTest {
         assertThat(played.lines("a/pump", DeviceLine.Event.ACT))
                 .singleElement()
                 .matches(start -> start.atUs() > 12_000_000);
+    }
+
+    @Test
+    @KnownBug(name = "withheld-part-gives-its-event-back", failsWith = "the copies of one event")
+    void anEventOfAWithheldPartIsNotTakenAgain() {
+        String take = "get a/pump ('press', ?n); put b/log ('press', ?n)";
+        Stage stage = stage("b", "b/lamp", take + "; put a/pump ('v', 80); put b/lamp ('v', 1)")
+                .withEvent("a/pump", "press")
+                .rules("bag b/log")
+                .sample(2_000, "a/pump", "press", 7)
+                .request(12_000, "again", NORMAL, lines(take));
+        delayWordToTheHome(stage, 3_400, 2_000);
+        stage.at(8_000, campus -> campus.network().meddle((from, mailbox) -> List.of(0L)));
+
+        Played played = stage.play(25);
+
+        assertThat(played.record().extras(RecordLine.Withheld.class)).hasSize(1);
+        assertThat(played.valuesIn("b/log")).as("the copies of one event").containsExactly(7L);
     }
 
     @Test

@@ -150,6 +150,12 @@ final class Stage {
         return this;
     }
 
+    /** Gives the device a point whose events never expire. */
+    Stage withEvent(String device, String point) {
+        points.append(device + "," + point + ",event,number,,,,never\n");
+        return this;
+    }
+
     Stage sample(long atMs, String device, String point, long value) {
         return shows(atMs, device, point, String.valueOf(value));
     }
