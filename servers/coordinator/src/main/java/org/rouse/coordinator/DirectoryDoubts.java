@@ -83,10 +83,22 @@ final class DirectoryDoubts {
 
     private boolean hearsAMajorityOr(Predicate<Lead> leader, Predicate<Seat> counts) {
         List<Seat> seats = hostedGroups.directory().getCoordinatorsList();
-        List<Heartbeat> heard = heardAmong(seats.stream().filter(counts).toList());
+        List<Seat> counted = seats.stream().filter(counts).toList();
+        List<Heartbeat> heard = heardAmong(counted);
+        Predicate<Lead> vouches = leader.and(lead -> !isOfTheCatalog(lead) || hearsMostVoters(lead, counted));
         return 2 * (heard.size() + 1) > seats.size()
-                || hostedGroups.leads().stream().anyMatch(leader)
-                || heard.stream().flatMap(beat -> beat.getLeadsList().stream()).anyMatch(leader);
+                || hostedGroups.leads().stream().anyMatch(vouches)
+                || heard.stream().flatMap(beat -> beat.getLeadsList().stream()).anyMatch(vouches);
+    }
+
+    /** A leader that has lost them may take seconds to step down, and its successor does not wait for that. */
+    private boolean hearsMostVoters(Lead lead, List<Seat> counted) {
+        List<String> voters = lead.getVotersList();
+        int others = heardAmong(counted.stream()
+                        .filter(seat -> voters.contains(seat.getNode()))
+                        .toList())
+                .size();
+        return 2 * (others + (voters.contains(hostedGroups.self()) ? 1 : 0)) > voters.size();
     }
 
     private List<Heartbeat> heardAmong(List<Seat> seats) {

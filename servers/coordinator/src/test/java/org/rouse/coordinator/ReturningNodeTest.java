@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.BackupPiece;
+import org.rouse.platform.Delays;
 import org.rouse.site.Place;
 
 /** A node that may have missed a change of the directory denies nothing from its copy, and passes no part of the site for the whole. */
@@ -43,6 +44,26 @@ class ReturningNodeTest {
                 .createToken(new TokenGrant("bob", TokenGrant.Role.VIEWER, false), "a new one", "ann"));
 
         assertThatThrownBy(() -> site.cluster.node(3).token("a new one")).isInstanceOf(UnavailableException.class);
+    }
+
+    /** On links that have been unsteady, a leader takes seconds longer to step down than its successor takes to be elected. */
+    @Test
+    void aLeaderOfTheCatalogThatIsCutOffDeniesNoTokenOfItsSuccessor() {
+        site.cluster.measured = new Delays(1_000, 500_000);
+        site.waitS(10);
+        site.cluster.delayUs = (from, mailbox) -> from.equals(TestCluster.name(1)) ? NEVER_US : 0;
+        site.cluster.losesTo = (node, mailbox) -> node.equals(TestCluster.name(1));
+
+        site.cluster.await(site.cluster
+                .node(2)
+                .createToken(new TokenGrant("bob", TokenGrant.Role.VIEWER, false), "a new one", "ann"));
+
+        for (int tenth = 0; tenth < 100; tenth++) {
+            assertThatThrownBy(() -> site.cluster.node(1).token("a new one"))
+                    .as("%d tenths of a second later", tenth)
+                    .isInstanceOf(UnavailableException.class);
+            site.waitS(0.1);
+        }
     }
 
     @Test

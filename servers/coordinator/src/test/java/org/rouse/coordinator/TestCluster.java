@@ -27,6 +27,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
+import org.rouse.platform.Delays;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
@@ -67,6 +68,9 @@ final class TestCluster {
 
     /** How much longer a message takes, by its sender and mailbox. */
     ToLongBiFunction<String, String> delayUs = (from, mailbox) -> 0;
+
+    /** What each node has measured of its links. */
+    Delays measured = Delays.NONE;
 
     /** How far the nodes' date and time are ahead. */
     long wallAheadUs;
@@ -377,6 +381,11 @@ final class TestCluster {
                         .getOrDefault(mailbox, (from, bytes) -> to.unclaimed.add(bytes))
                         .receive(name, message));
             }
+        }
+
+        @Override
+        public Delays delays(String node) {
+            return measured;
         }
 
         @Override
