@@ -91,7 +91,7 @@ final class NorFlash {
         }
         if (cleared.cardinality() > 1 && random.nextBoolean()) {
             int bit = cleared.length() - 1;
-            weakBits.add(new WeakBit(offset + from + bit / Byte.SIZE, 1 << bit % Byte.SIZE));
+            weakBits.add(new WeakBit(offset + from + bit / Byte.SIZE, 1 << (bit % Byte.SIZE)));
         }
     }
 
