@@ -51,6 +51,4 @@ so an exposed branch waits for its log, which costs it one append. So does a bra
 **Tests.** `OvertakenByExemptTest`. The record has a line for each withheld part. The checks then demand that its device did not act, and `WithheldParts` demands the exempt commit and the alarm.
 A seeded case varies the command, the stages, the leak's time, the delay and a failover. Its first 150 seeds withheld 76 parts, and every check held. `soak --plant` meets the race too seldom to test it.
 
-**Seen on the way, and not mended.** That case first left its delay in place for ever, which no check allows for, and seed 53 then failed `lock-bound`. It now ends the delay at 8 s.
-With 2.5 s added for good to all that reaches the home's shard, and no exempt rule firing, whichever node leads the participant calls itself slow and passes the lead on every 4.2 s.
-No leader then lasts for the five slow answers that `ForeignStarts` needs to date a timed stage, so the lock stays. Why the node calls itself slow was not traced. It may come of delaying one mailbox alone, which no real line does.
+Its seed 53 also found [a lock that never ended](bug-late-message-lengthens-the-round-trip.md).

@@ -2,9 +2,11 @@ package org.rouse.verification;
 
 import static org.rouse.verification.Story.FAN;
 
+import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.rouse.record.FaultLine;
+import org.rouse.site.SiteFiles;
 import org.rouse.verification.checks.Check;
 
 /** Legal and spoiled histories of a rule that keeps being expected. */
@@ -34,6 +36,12 @@ class ProgressChecksTest {
     }
 
     @Test
+    void onlyARuleThatAsksMuchOfItsCellMayBeRefusedAsTooWide() {
+        refusedAtOnce(16).breaks(Check.NO_RULE_STARVED, "served none");
+        refusedAtOnce(200).passes(Check.NO_RULE_STARVED);
+    }
+
+    @Test
     void anOutageExcusesOnlyItsOwnTime() {
         story.fault(5_000, 30_000, "kill", FaultLine.Target.DEVICE, FAN);
         unservedEveryTenSeconds(11);
@@ -58,6 +66,24 @@ class ProgressChecksTest {
     void waitsWithinATenthHaveReturned() {
         aroundAFault(firing -> 43);
         story.passes(Check.WAITS_RETURN);
+    }
+
+    private static Story refusedAtOnce(int dampers) {
+        StringBuilder devices = new StringBuilder("device,gateway,wake_period_s,on_demand\na/lab/co2,a/gw,10,yes\n");
+        StringBuilder points = new StringBuilder("device,point,role,type,initial\na/lab/co2,ppm,sensor,number,600\n");
+        for (int damper = 0; damper < dampers; damper++) {
+            devices.append("a/lab/d-%d,a/gw,10,yes\n".formatted(damper));
+            points.append("a/lab/d-%d,position,actuator,number,0\n".formatted(damper));
+        }
+        Story wide = new Story(
+                "rule purge; when; rd a/lab/co2 (\"ppm\", > 1000); do; put a/lab/d-* (\"position\", 100); end\n",
+                Map.of(SiteFiles.DEVICES, devices.toString(), SiteFiles.POINTS, points.toString()));
+        for (int firing = 1; firing <= 10; firing++) {
+            wide.ppm(10_000 * firing, 1500, "purge");
+            wide.txn(10_000 * firing + 50).rule("purge").abort("deadline");
+            wide.ppm(10_000 * firing + 2_000, 500);
+        }
+        return wide;
     }
 
     private void unservedEveryTenSeconds(int count) {

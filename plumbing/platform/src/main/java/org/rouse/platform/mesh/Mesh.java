@@ -21,7 +21,7 @@ import org.rouse.platform.Transport;
  * A transport that reaches a coordinator through another when the direct link is cut, in either direction. So the protocols
  * above it see a node that is reachable or not, and never half of one. Between coordinators it also measures the links.
  *
- * <p>Each message echoes the last one that came the other way, which shows that the route works at no cost in packets. Probes go
+ * <p>Each message echoes the newest one that came the other way, which shows that the route works at no cost in packets. Probes go
  * only while that echo is missing, or a relay is in use.
  *
  * <p>A relay is believed about who sent a message only if this node's own protocols have lately sent to it. They send to no

@@ -45,6 +45,7 @@ final class MeshRoute {
     private boolean directProbeOut;
     private long heardUs = NEVER;
     private long echoUs = NEVER;
+    private long echoCameUs = NEVER;
     private long resumedUs;
     private int theirLife;
     private int theirFormerLife;
@@ -76,7 +77,7 @@ final class MeshRoute {
 
     /** The beat is made from how long ago the message that it echoes came. */
     synchronized Stamped stampBeat(LongFunction<byte[]> beat, int life, long nowUs) {
-        return stamp(beat.apply(nowUs - heardUs), life, nowUs);
+        return stamp(beat.apply(nowUs - echoCameUs), life, nowUs);
     }
 
     /** The node's own protocols have something for it. */
@@ -100,6 +101,7 @@ final class MeshRoute {
             }
             theirFormerLife = heardUs == NEVER ? stamp.life() : theirLife;
             theirLife = stamp.life();
+            echoUs = NEVER;
         } else if (stamp.route() < theirRoute) {
             return false;
         } else if (toCoordinator) {
@@ -111,7 +113,12 @@ final class MeshRoute {
         theirRoute = stamp.route();
         resumedUs = nowUs - heardUs > BREAK_US ? nowUs : resumedUs;
         heardUs = Math.max(heardUs, nowUs);
-        echoUs = stamp.sentUs();
+        // Each mailbox has its own thread. A message that was overtaken while it waited for that says nothing of the
+        // link.
+        if (stamp.sentUs() >= echoUs) {
+            echoUs = stamp.sentUs();
+            echoCameUs = heardUs;
+        }
         // An echo from the future was meant for an earlier life, which had another clock.
         if (stamp.echoUs() <= nowUs) {
             hearEcho(stamp.echoUs(), nowUs);

@@ -1,7 +1,9 @@
 package org.rouse.platform.mesh;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 
 class MeshRouteTest {
@@ -33,6 +35,32 @@ class MeshRouteTest {
 
         hearEcho(2_000, 6_000);
         assertThat(route.unansweredUs(6_000_000)).isEqualTo(1_000_000);
+    }
+
+    @Test
+    void aMessageThatWaitedForItsThreadDoesNotLengthenTheRoundTrip() {
+        route.accept(new Stamp(1, 0, 3_000_000, 0, null, 0), null, 3_001_000);
+        route.accept(new Stamp(1, 0, 500_000, 0, null, 0), null, 3_002_000);
+
+        assertThat(echoPlusItsWaitUs(3_010_000)).isEqualTo(3_009_000);
+    }
+
+    @Test
+    void aNewLifeIsEchoedThoughItsClockIsBehind() {
+        route.accept(new Stamp(1, 0, 3_000_000, 0, null, 0), null, 3_001_000);
+        route.accept(new Stamp(2, 0, 500_000, 0, null, 0), null, 3_002_000);
+
+        assertThat(echoPlusItsWaitUs(3_010_000)).isEqualTo(508_000);
+    }
+
+    private long echoPlusItsWaitUs(long nowUs) {
+        byte[] beat = route.stampBeat(
+                        heldUs ->
+                                ByteBuffer.allocate(Long.BYTES).putLong(heldUs).array(),
+                        1,
+                        nowUs)
+                .bytes();
+        return requireNonNull(Stamp.read(beat)).echoUs() + ByteBuffer.wrap(beat).getLong();
     }
 
     private void hearEcho(long ofMs, long atMs) {

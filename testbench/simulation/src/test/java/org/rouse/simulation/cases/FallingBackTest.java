@@ -42,10 +42,16 @@ class FallingBackTest {
         assertThat(failedChecks(played, heldAfterBoot(played, 2_000))).doesNotContain("priority-array");
         assertThat(failedChecks(played, heldAfterBoot(played, 2_500))).contains("priority-array");
 
-        List<DeviceLine> redone = new ArrayList<>(heldAfterBoot(played, 3_000));
+        assertThat(failedChecks(played, redone(played, 3_000, 3_000))).doesNotContain("priority-array");
+        assertThat(failedChecks(played, redone(played, 3_500, 3_000))).contains("priority-array");
+        assertThat(failedChecks(played, redone(played, 3_000, 3_500))).contains("priority-array");
+    }
+
+    private static List<DeviceLine> redone(Played played, long heldAfterUs, long redoneAfterUs) {
+        List<DeviceLine> lines = new ArrayList<>(heldAfterBoot(played, heldAfterUs));
         DeviceLine boot = played.lines("a/fan", DeviceLine.Event.BOOT).get(0);
-        redone.add(redone.indexOf(boot) + 1, DeviceLine.redo(boot.atUs() + 3_000, "a/fan"));
-        assertThat(failedChecks(played, redone)).doesNotContain("priority-array");
+        lines.add(lines.indexOf(boot) + 1, DeviceLine.redo(boot.atUs() + redoneAfterUs, "a/fan"));
+        return lines;
     }
 
     /** The device's lines as if the hold had been applied this long after the boot, and then ended as it was. */

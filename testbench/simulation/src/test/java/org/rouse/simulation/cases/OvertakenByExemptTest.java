@@ -6,6 +6,7 @@ import static org.rouse.rules.Priority.SAFETY;
 import static org.rouse.simulation.cases.HeldOutputTest.lines;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
@@ -130,6 +131,41 @@ class OvertakenByExemptTest {
                 .contains("withheld, and no alarm says so");
     }
 
+    @Test
+    void anExemptCommitThatComesAfterwardsIsNoCause() {
+        Stage stage = stage("b", "b/lamp").sample(11_000, "a/leak", 0, "").sample(12_000, "a/leak", 1, "");
+        delayWordToTheHome(stage, 3_400, 2_000);
+        Played played = stage.play(15);
+
+        assertThat(played.commits("shut")).hasSize(2);
+        assertThat(violationsWithout(played, played.commits("shut").get(0)::equals))
+                .contains("withheld for no exempt rule");
+    }
+
+    @Test
+    void aPartThatActedCannotPassForWithheld() {
+        Played played = plant("b", "b/lamp", "put a/pump ('v', 80); put b/lamp ('v', 1)")
+                .sample(3_000, "b/switch", 1, "")
+                .sample(5_000, "a/leak", 1, "")
+                .play(15);
+        RunRecord whole = played.record();
+        List<RecordLine> extras = new ArrayList<>(whole.extras());
+        extras.add(new RecordLine.Withheld(played.commits("start").get(0).txn(), "a/pump"));
+        RunRecord forged = new RunRecord(
+                whole.run(),
+                whole.uncertaintyUs(),
+                whole.devices(),
+                whole.transactions(),
+                whole.answers(),
+                whole.bags(),
+                whole.energy(),
+                whole.faults(),
+                extras);
+
+        assertThat(Verifier.verify(played.scenario(), forged).violations().toString())
+                .contains("a/pump changed for a commit that gave it no part");
+    }
+
     private static String violationsWithout(Played played, Predicate<RecordLine> gone, RecordLine.Bag... added) {
         RunRecord whole = played.record();
         RunRecord rest = new RunRecord(
@@ -151,37 +187,45 @@ class OvertakenByExemptTest {
     void everyCheckHoldsWheneverTheLeakAndTheFaultsCome() {
         int withheld = 0;
         for (int seed = 0; seed < Integer.getInteger("rouse.overtaken.seeds", 16); seed++) {
-            Random random = new Random(seed * 7919L);
-            String pump = List.of("put a/pump ('v', 80)", "hold a/pump ('v', 80)", "hold a/pump ('v', 80) for 5s")
-                    .get(random.nextInt(3));
-            String start = List.of(
-                            "%s",
-                            "%s; then; put a/sign ('v', 1)", "put a/sign ('v', 1); %s", "put a/sign ('v', 1); then; %s")
-                    .get(random.nextInt(4))
-                    .formatted(pump + "; put b/lamp ('v', 1)");
-            int leakMs = 3_000 + random.nextInt(1_200);
-            Stage stage = plant("b", "b/lamp", start)
-                    .fault((start.contains("then; " + pump) ? "when: decided start" : "at: 2900ms")
-                            + ", do: jam, target: device b/lamp, for: 1500ms")
-                    .sample(3_000, "b/switch", 1, "")
-                    .sample(leakMs, "a/leak", 1, "")
-                    .request(4_000 + random.nextInt(8_000), "reopen", SAFETY, lines("put a/valve ('v', 50)"));
-            delayWordToTheHome(stage, leakMs - random.nextInt(200), random.nextInt(3_000));
-            // The record does not show the delay, so it has to end well within the limits that the checks set.
-            stage.at(8_000, campus -> campus.network().meddle((from, mailbox) -> List.of(0L)));
-            if (random.nextBoolean()) {
-                stage.fault("at: %dms, do: kill, target: leader %s, for: 3s"
-                        .formatted(leakMs + random.nextInt(2_000), random.nextInt(4) == 0 ? "b" : "a"));
-            }
-
-            Played played = stage.playUnjudged(45);
-
-            assertThat(Verifier.verify(played.scenario(), played.record()).violations())
-                    .as("seed %d", seed)
-                    .isEmpty();
-            withheld += played.record().extras(RecordLine.Withheld.class).size();
+            withheld += withheldInRace(seed);
         }
         assertThat(withheld).isPositive();
+    }
+
+    /** The participant's leaders once took the home's wait for a slow link of their own, and none led for long enough to date the stage. */
+    @Test
+    void aTimedStageIsAppliedThoughItsHomeHearsEverythingSecondsLate() {
+        withheldInRace(53);
+    }
+
+    private int withheldInRace(int seed) {
+        Random random = new Random(seed * 7919L);
+        String pump = List.of("put a/pump ('v', 80)", "hold a/pump ('v', 80)", "hold a/pump ('v', 80) for 5s")
+                .get(random.nextInt(3));
+        String start = List.of(
+                        "%s",
+                        "%s; then; put a/sign ('v', 1)", "put a/sign ('v', 1); %s", "put a/sign ('v', 1); then; %s")
+                .get(random.nextInt(4))
+                .formatted(pump + "; put b/lamp ('v', 1)");
+        int leakMs = 3_000 + random.nextInt(1_200);
+        Stage stage = plant("b", "b/lamp", start)
+                .fault((start.contains("then; " + pump) ? "when: decided start" : "at: 2900ms")
+                        + ", do: jam, target: device b/lamp, for: 1500ms")
+                .sample(3_000, "b/switch", 1, "")
+                .sample(leakMs, "a/leak", 1, "")
+                .request(4_000 + random.nextInt(8_000), "reopen", SAFETY, lines("put a/valve ('v', 50)"));
+        delayWordToTheHome(stage, leakMs - random.nextInt(200), random.nextInt(3_000));
+        if (random.nextBoolean()) {
+            stage.fault("at: %dms, do: kill, target: leader %s, for: 3s"
+                    .formatted(leakMs + random.nextInt(2_000), random.nextInt(4) == 0 ? "b" : "a"));
+        }
+
+        Played played = stage.playUnjudged(45);
+
+        assertThat(Verifier.verify(played.scenario(), played.record()).violations())
+                .as("seed %d", seed)
+                .isEmpty();
+        return played.record().extras(RecordLine.Withheld.class).size();
     }
 
     private static void delayWordToTheHome(Stage stage, long fromMs, long byMs) {

@@ -30,8 +30,8 @@ import org.rouse.verification.history.Times;
  * none of its parts committed          a quarter in an hour
  * only those of rules on readings      two in an hour, and that quarter
  * any                                  three in an hour, and seven in a day
- * a small rule's on conditions         eight times those
- * a small rule's on events             no limit
+ * small rules on conditions add        what their commits account for, up to 14 in an hour and 49 in a day
+ * small rules on events add            what their commits account for
  * </pre>
  *
  * Beyond the quarter, a commit accounts for no more than being awake from its beginning until it was acknowledged.
@@ -57,23 +57,23 @@ final class BatteryBound {
     /** A rule on fewer devices is small. */
     private static final int WIDE = 16;
 
-    private static final int FOR_CONDITIONS = 8;
-
     private final DeviceHistory device;
     private final Map<String, String> rulesByTxn;
     private final List<Long> commitsUs;
     private final List<Long> commandsUs;
-    private final List<Long> conditionsUs;
-    private final List<Long> eventsUs;
+    private final List<CommittedPart> onConditions;
+    private final List<CommittedPart> onEvents;
 
     private BatteryBound(History history, DeviceHistory device, Map<String, String> rulesByTxn) {
         this.rulesByTxn = rulesByTxn;
         this.device = device;
         commitsUs = times(any -> true);
         commandsUs = times(commit -> !isOnReadings(history, commit));
-        eventsUs = times(commit -> isOfASmallRule(history, commit, when -> takesFromADevice(history, when)));
-        conditionsUs = times(commit -> isOfASmallRule(history, commit, when -> when.stream()
-                .allMatch(line -> line.variables().isEmpty())));
+        onEvents = partsOfSmallRules(history, when -> takesFromADevice(history, when));
+        onConditions = partsOfSmallRules(
+                history,
+                when -> !takesFromADevice(history, when)
+                        && when.stream().allMatch(line -> line.variables().isEmpty()));
     }
 
     static void check(History history, Findings findings) {
@@ -119,6 +119,12 @@ final class BatteryBound {
             readsASensor |= device != null && device.role(op.tuple()) == Point.Role.SENSOR;
         }
         return commit.attempt().rule() != null && commit.attempt().follows() == null && readsASensor;
+    }
+
+    private List<CommittedPart> partsOfSmallRules(History history, Predicate<List<Line>> when) {
+        return device.parts().stream()
+                .filter(part -> isOfASmallRule(history, part.commit(), when))
+                .toList();
     }
 
     /** Whether the commit is a firing, or a later stage, of a small rule whose {@code when} is like this. */
@@ -186,24 +192,24 @@ final class BatteryBound {
         long untilUs = now.atUs() + TimeBounds.LOCK_US;
         // The table's own margins are too small for one exchange where the allowance is small.
         boolean small = dayUc < USUAL_DAY_UC;
-        double allUc =
-                Math.min(3 * hours, 7 * Math.ceil((double) spanUs / DAY_US)) * dayUc + (small ? LAST_EXCHANGE_UC : 0);
+        double days = Math.ceil((double) spanUs / DAY_US);
+        double allUc = Math.min(3 * hours, 7 * days) * dayUc + (small ? LAST_EXCHANGE_UC : 0);
         double wasteUc = hours * dayUc / 4 + (small ? UNDER_WAY_UC : 0);
         double mostUc = !occurs(commitsUs, sinceUs, untilUs)
                 ? wasteUc
                 : occurs(commandsUs, sinceUs, untilUs) ? allUc : 2 * hours * dayUc + wasteUc;
-        double tableUc = occurs(eventsUs, sinceUs, untilUs)
-                ? Double.POSITIVE_INFINITY
-                : Math.min(mostUc, allUc) * (occurs(conditionsUs, sinceUs, untilUs) ? FOR_CONDITIONS : 1);
+        double tableUc = Math.min(mostUc, allUc)
+                + Math.min(Math.min(14 * hours, 49 * days) * dayUc, workUc(onConditions, sinceUs, untilUs))
+                + workUc(onEvents, sinceUs, untilUs);
         // The level is in flash, so a wipe starts it afresh.
-        return (1 + device.wipes().size()) * Math.min(tableUc, wasteUc + workUc(sinceUs, untilUs));
+        return (1 + device.wipes().size()) * Math.min(tableUc, wasteUc + workUc(device.parts(), sinceUs, untilUs));
     }
 
     /** One without a wake-up receiver is also kept attentive for a minute. */
-    private double workUc(long fromUs, long toUs) {
+    private double workUc(List<CommittedPart> parts, long fromUs, long toUs) {
         long afterUs = ACKNOWLEDGED_US + (device.spec().onDemand() ? 0 : MINUTE_US);
         double awakeUs = 0;
-        for (CommittedPart part : device.parts()) {
+        for (CommittedPart part : parts) {
             long decidedUs = part.commit().decidedUs();
             if (decidedUs > fromUs && decidedUs <= toUs) {
                 LockSpan lock = part.lock();

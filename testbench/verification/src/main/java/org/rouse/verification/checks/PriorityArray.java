@@ -350,7 +350,9 @@ final class PriorityArray {
 
     /** A part that reached flash as the power went is logged as the device wakes again, before it could hear a frame, or at its {@code redo}. */
     private boolean outlivedABoot(Hold hold) {
-        return hold.appliedUs() <= Math.max(bootedUs + WAKING_US, redoneUs) + history.slackUs();
+        return hold.appliedUs() <= bootedUs + WAKING_US + history.slackUs()
+                || (redoneUs <= hold.appliedUs() + history.slackUs()
+                        && hold.appliedUs() <= redoneUs + history.slackUs());
     }
 
     private static long slackUs(Hold hold) {

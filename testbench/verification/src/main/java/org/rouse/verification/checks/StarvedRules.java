@@ -4,11 +4,15 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.rouse.record.Attempt;
 import org.rouse.rules.Rule;
+import org.rouse.scenario.Link;
 import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
@@ -22,6 +26,8 @@ import org.rouse.verification.room.Expected;
 final class StarvedRules {
     private static final long LONGEST_US = 60 * Times.SECOND_US;
     private static final int FEWEST_TO_JUDGE = 5;
+    private static final double HOP_US = 2_200;
+    private static final long OLDEST_VOTE_US = 2 * Times.SECOND_US;
 
     private StarvedRules() {}
 
@@ -64,8 +70,22 @@ final class StarvedRules {
                         .isEmpty()
                 || Times.between(history.failures(rule), Attempt::decidedUs, fromUs, toUs).stream()
                         .anyMatch(failure -> "overload".equals(failure.reason())
-                                || BlockedBags.wasRefusedAsTooWide(
-                                        failure, history.devicesOf(rule.lines()).size()));
+                                || (BlockedBags.wasRefusedAsTooWide(
+                                                failure,
+                                                history.devicesOf(rule.lines()).size())
+                                        && asksMuchOfACell(history, rule)));
+    }
+
+    /** By the scenario's true links. Calls, repeats and collisions do not make a round ten times as long as its bare votes. */
+    private static boolean asksMuchOfACell(History history, Rule rule) {
+        Map<String, Double> votesUs = new HashMap<>();
+        for (DeviceHistory device : history.devicesOf(rule.lines())) {
+            Link link = history.scenario().link(device.name());
+            votesUs.merge(
+                    device.spec().cell(), link.hops() * HOP_US / Math.pow(1 - link.loss(), link.hops()), Double::sum);
+        }
+        long withinUs = Math.min(Times.micros(rule.deadline()), OLDEST_VOTE_US);
+        return votesUs.values().stream().anyMatch(us -> 10 * us > withinUs);
     }
 
     private static long atUs(Expected firing) {
