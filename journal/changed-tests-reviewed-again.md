@@ -7,7 +7,7 @@ A change had to be as strict as before, or be demanded by a change of promise. E
 
 | Change | What it let through | Now |
 |---|---|---|
-| `OvertakenByExemptTest` ended its delay at 8 s. | A real bug: [a lock that never ended](bug-late-message-lengthens-the-round-trip.md). | The bug is mended, the delay lasts again, and seed 53 is a test. |
+| `OvertakenByExemptTest` ended its delay at 8 s. | A real bug: [a lock that never ended](bug-late-message-lengthens-the-round-trip.md). | The bug is mended, the delay lasts again, and seed 53 is a test. Seed 84 then showed [another](bug-stage-never-outwaits-a-slow-home.md), which is open. |
 | `battery-bound` lifted or multiplied its whole table after one commit of a small rule. | Clients could overspend beside one badge, and conditions could pass their own promise. | Only what those commits account for is added. `SmallRulesBatteryTest` |
 | `priority-array` took every hold before a `redo` as replayed. | A late `redo` excused a fresh hold that ended early. | Only a hold at the `redo` is. `FallingBackTest` |
 | A withheld part needed an exempt commit at any later time. | One that came seconds after the device's release. | It must begin before the release. `OvertakenByExemptTest` |
@@ -29,6 +29,7 @@ A change had to be as strict as before, or be demanded by a change of promise. E
 | `far-aggregate`'s helper is no longer `safety`. | Its own rightful `missed` hid the far rule's. The expectation stands, and two steps are new. |
 | `ShortOfAirtimeTest` seed 3, `WideRulesTest` seed 8820023, and other `@KnownBug` marks that went | The same assertions now pass. |
 | `PacingLimitsTest`, `HiddenMatchesTest` and `LastingLoadTest` have more load. | It takes more to reach the state that they test. `LastingLoadTest`'s bounds follow the promise. |
+| `HoldAfterPowerCutTest` overspends by clients. | Its rule on events is no longer rationed. The assertions are the same. This change is the reviewer's own. |
 | Tests and planted bugs of cluster versions before 5 are gone, or inherit an old log. | [Their gates are gone](rolling-only-from-0.4.1.md). The refusal of 0.4.0 is tested instead. |
 
 ## Still lenient

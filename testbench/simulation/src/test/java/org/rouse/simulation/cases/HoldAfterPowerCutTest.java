@@ -61,16 +61,13 @@ class HoldAfterPowerCutTest {
     void aLongHoldEndsOnTimeThoughItsDeviceHasOverspent() {
         Stage stage = new Stage(folder)
                 .path(2, 0.1)
-                .allowanceUa(6_000)
-                .device("a/reader", "event", "")
                 .allowanceUa(1)
                 .actuators("a/fan")
-                .rules("rule busy\nwhen\nget a/reader (\"v\", _)\ndo\nput a/fan (\"v\", 0) under holds\nend")
                 .request(1_000, "stop", 5_000, "hold a/fan (\"v\", 1) for 700s")
                 .fault("at: 5s, do: kill, target: device a/fan, for: 60s")
                 .request(695_000, "probe", Priority.NORMAL, "put a/fan (\"v\", 0) under holds");
-        for (int event = 1; event <= 2_800; event++) {
-            stage.sample(70_000 + event * 250L, "a/reader", event, "");
+        for (int command = 1; command <= 2_800; command++) {
+            stage.request(70_000 + command * 250L, "k" + command, Priority.NORMAL, "put a/fan (\"v\", 0) under holds");
         }
         var probe = stage.decisionAt(700_500, "probe");
 

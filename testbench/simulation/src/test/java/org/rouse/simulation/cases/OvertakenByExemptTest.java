@@ -198,6 +198,14 @@ class OvertakenByExemptTest {
         withheldInRace(53);
     }
 
+    @Test
+    @KnownBug(
+            name = "stage-never-outwaits-a-slow-home",
+            failsWith = "waited long after the earlier stages were applied")
+    void aStageInTwoBuildingsGoesAheadThoughItsHomeHearsEverythingTwoSecondsLate() {
+        withheldInRace(84);
+    }
+
     private int withheldInRace(int seed) {
         Random random = new Random(seed * 7919L);
         String pump = List.of("put a/pump ('v', 80)", "hold a/pump ('v', 80)", "hold a/pump ('v', 80) for 5s")
