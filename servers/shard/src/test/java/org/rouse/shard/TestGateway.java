@@ -53,6 +53,9 @@ final class TestGateway {
     /** Whether its batches say what the leader's clock showed. */
     boolean echoes = true;
 
+    /** Whether they also let the leader time its round trips. */
+    boolean tellsTimes;
+
     /** How long each of its messages takes to reach the leader. */
     long delayMs;
 
@@ -77,14 +80,20 @@ final class TestGateway {
     private long batch;
     private long unknownSession;
     private long leaderAheadUs;
+    private ToGateway newest = ToGateway.getDefaultInstance();
+    private long newestReadUs;
     private long heldUntilUs;
     private long muteUntilUs;
     private final List<byte[]> held = new ArrayList<>();
 
     TestGateway(TestCampus campus, BuildingPlan plan) {
+        this(campus, plan, plan.getCells(0).getGateway());
+    }
+
+    private TestGateway(TestCampus campus, BuildingPlan plan, String name) {
         this.campus = campus;
         this.plan = plan;
-        transport = campus.transport(plan.getCells(0).getGateway());
+        transport = campus.transport(name);
         transport.listen("gateway", campus.clock, (from, bytes) -> {
             try {
                 receive(ToGateway.parseFrom(bytes));
@@ -93,6 +102,11 @@ final class TestGateway {
             }
         });
         heartbeat();
+    }
+
+    /** Starts another gateway for the same cell. */
+    TestGateway startBackup(String name) {
+        return new TestGateway(campus, plan, name);
     }
 
     void restart() {
@@ -210,7 +224,7 @@ final class TestGateway {
 
     private void send(List<GatewayItem> said) {
         FromGateway.Builder message = FromGateway.newBuilder()
-                .setCell(transport.self())
+                .setCell(plan.getCells(0).getGateway())
                 .setBoot(boot)
                 .setRelease("a test")
                 .setNewestVersion(newestVersion)
@@ -222,6 +236,12 @@ final class TestGateway {
                 .addAllItems(said);
         if (echoes) {
             message.setLeaderUs(campus.clock.nowUs() + leaderAheadUs);
+        }
+        if (tellsTimes) {
+            message.getTimesBuilder()
+                    .setTerm(newest.getTerm())
+                    .setEchoUs(newest.getSentUs())
+                    .setHeldUs(campus.clock.nowUs() - newestReadUs);
         }
         held.add(message.build().toByteArray());
         if (delayMs > 0) {
@@ -239,6 +259,8 @@ final class TestGateway {
     }
 
     private void receive(ToGateway message) {
+        newest = message;
+        newestReadUs = campus.clock.nowUs();
         if (message.hasBatch() && message.getBatch().getSession() != session) {
             unknownSession = message.getBatch().getSession();
             return;

@@ -23,6 +23,7 @@ final class CellGateway {
     private long heardUs;
     private long steadySinceUs = Long.MAX_VALUE;
     private long handicap;
+    private boolean tooOld;
     private long tookUs = Long.MIN_VALUE / 2;
     private long lostUs = Long.MIN_VALUE / 2;
     private long probationUs;
@@ -34,7 +35,7 @@ final class CellGateway {
         heardUs = context.steadyUs();
     }
 
-    void hear(FromGateway message, long cameUs) {
+    void hear(FromGateway message, long cameUs, boolean isTooOld) {
         long nowUs = context.steadyUs();
         if (message.getBoot() != boot) {
             boot = message.getBoot();
@@ -42,7 +43,10 @@ final class CellGateway {
         }
         steadySinceUs = nowUs - heardUs > STEADY_WITHIN_US ? nowUs : Math.min(steadySinceUs, nowUs);
         heardUs = nowUs;
-        handicap = (message.getRadioLost() ? 1L << Integer.SIZE : 0) + message.getShardsUnheard();
+        tooOld = isTooOld;
+        handicap = (message.getRadioLost() ? 1L << Integer.SIZE : 0)
+                + (isTooOld ? Integer.MAX_VALUE : 0)
+                + message.getShardsUnheard();
         gauge.hear(message, cameUs);
     }
 
@@ -56,13 +60,18 @@ final class CellGateway {
         return steadySinceUs;
     }
 
-    /** What it cannot reach at all. To lose the radio is worse than to lose any number of shards. */
+    /** What it cannot reach at all. To lose the radio is worst, then to be too old, then to lose shards. */
     long handicap() {
         return handicap;
     }
 
     boolean hasLostRadio() {
         return handicap >= 1L << Integer.SIZE;
+    }
+
+    /** Its release cannot hear some of the cell's firmware. */
+    boolean isTooOld() {
+        return tooOld;
     }
 
     boolean isOnProbation() {

@@ -278,7 +278,8 @@ final class CellSession {
             ownerHeardUs = context.steadyUs();
             ownerLostRadio = message.getRadioLost();
         }
-        boolean serves = serving.hear(spec, gateway, message, cameUs);
+        boolean serves = serving.hear(
+                spec, gateway, message, cameUs, CellVersions.isTooOld(message, devices.values(), context.state()));
         timeOlder(isOwner ? spec.getBackup() : spec.getGateway());
         if (serves) {
             if (isOwner && wireIsApart) {

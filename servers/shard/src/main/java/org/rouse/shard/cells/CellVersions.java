@@ -2,6 +2,7 @@ package org.rouse.shard.cells;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,11 +18,14 @@ import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FromGateway;
 import org.rouse.messages.proto.ShardStatus;
+import org.rouse.shard.state.ConfigurationCheck;
+import org.rouse.shard.state.ShardState;
 import org.rouse.wire.GatewayLink;
 
 /** What the gateways and the devices of one cell run, as far as this leader has been told. */
 final class CellVersions {
     private static final int MOST_RELEASE_CHARS = 40;
+    private static final int FIRST_VERSION_WITH_PROTOCOL_5 = 6;
 
     private final Map<String, String> releases = new HashMap<>();
     private final Map<String, Long> outdatedSinceUs = new TreeMap<>();
@@ -72,6 +76,14 @@ final class CellVersions {
             }
         }
         return !outdatedSinceUs.containsKey(gateway);
+    }
+
+    /** Whether the sender's release cannot hear one of these devices, by the firmware that the log has for it. */
+    static boolean isTooOld(FromGateway message, Collection<DeviceSpec> devices, ShardState state) {
+        return message.getNewestVersion() < FIRST_VERSION_WITH_PROTOCOL_5
+                && devices.stream()
+                        .anyMatch(device -> !WiredSpecs.isWired(device)
+                                && ConfigurationCheck.radioVersion(state, device) > GatewayLink.PREVIOUS_VERSION);
     }
 
     void deviceSpeaks(int address, int version, long wallUs) {

@@ -91,7 +91,7 @@ final class GatewayChooser {
     }
 
     /** Whether the sender serves the cell from now on. */
-    boolean hear(CellSpec cell, String gateway, FromGateway message, long cameUs) {
+    boolean hear(CellSpec cell, String gateway, FromGateway message, long cameUs, boolean isTooOld) {
         if (!keeps(cell)) {
             return follows(message.getEpoch());
         }
@@ -103,7 +103,7 @@ final class GatewayChooser {
         String holderName = isOnBackup ? cell.getBackup() : cell.getGateway();
         holder = named(holderName);
         standby = named(isOnBackup ? cell.getGateway() : cell.getBackup());
-        named(gateway).hear(message, cameUs);
+        named(gateway).hear(message, cameUs, isTooOld);
         if (!gateway.equals(holderName)) {
             if (!standbyAloneAnswers(holderName) && !standbyTakesOver(isOnBackup)) {
                 return false;
@@ -216,6 +216,9 @@ final class GatewayChooser {
         }
         if (standby.hasLostRadio()) {
             return "its radio for this cell is gone";
+        }
+        if (standby.isTooOld()) {
+            return "its release cannot hear the devices that have new firmware; upgrade it";
         }
         return standby.gauge.isSlow() ? standby.gauge.cause() : null;
     }
