@@ -3,10 +3,13 @@ package org.rouse.simulation.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
+import org.rouse.verification.Verifier;
 
 /** Valves with no wake-up receiver, whose windows are far apart. */
 class DeepSleepersTest {
@@ -45,6 +48,28 @@ class DeepSleepersTest {
         assertThat(played.commits("heat"))
                 .singleElement()
                 .matches(commit -> commit.decidedUs() < (MATCH_S + 23) * 1_000_000L);
+    }
+
+    @Test
+    @KnownBug(name = "sleepers-after-an-outage", failsWith = "lock-bound")
+    void locksEndInTimeAfterALongOutage() {
+        assertPromisesHold(ward(12, 240, 3, 0.2, 7), 200, 540);
+    }
+
+    @Test
+    @KnownBug(name = "sleepers-after-an-outage", failsWith = "battery-bound")
+    void aRoundThatAnOutageCutsShortWastesNoMoreThanItsShare() {
+        assertPromisesHold(ward(20, 240, 3, 0.2, 5), 75, 400);
+    }
+
+    /** The gateway dies while the valves are locked. */
+    private static void assertPromisesHold(Stage ward, int outageS, int durationS) {
+        Played played = ward.sample(MATCH_S * 1_000, "a/stat", 15, "")
+                .fault("when: locked heat, do: kill, target: gateway a/gw, for: " + outageS + "s")
+                .playUnjudged(durationS);
+
+        assertThat(Verifier.verify(played.scenario(), played.record()).violations())
+                .isEmpty();
     }
 
     private Stage ward(int valves, int periodS, int hops, double loss, long seed) {
