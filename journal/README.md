@@ -193,6 +193,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Two checks for what a leader keeps to itself](two-checks-of-the-shard.md)
 - [An attempt to break the latch, and a second look at three limits](breaking-the-latch.md)
 - [Closing the wrong answers of 0.4.1](closing-the-wrong-answers.md)
+- [Trying to break the fixes for bad days](breaking-the-bad-day-fixes.md)
+- [A second review of changed tests](changed-tests-reviewed-again.md)
 
 ### Measuring
 
@@ -875,6 +877,14 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A slow disk counted as a spare](bug-slow-disk-counts-as-a-spare.md)
 - [Rules stayed out after a slow log](bug-slow-log-locks-rules-out.md)
 - [Earlier stalls slowed a failover](bug-stalls-slow-the-next-failover.md)
+- [A cell stayed with a gateway that could not hear its devices](bug-cell-stays-with-a-deaf-gateway.md)
+- [A leader of the catalog that had been cut off denied new tokens](bug-cut-off-catalog-leader-denies-a-token.md)
+- [A late message made its sender seem far, and a lock never ended](bug-late-message-lengthens-the-round-trip.md)
+- [A new leader started a pump after an exempt command that it had not heard of](bug-next-leader-forgets-an-exempt-command.md)
+- [Deep sleepers stay locked, and overspend, after an outage](bug-sleepers-after-an-outage.md)
+- [A stage never outwaits a slow home](bug-stage-never-outwaits-a-slow-home.md)
+- [An event of a withheld part is taken twice](bug-withheld-part-gives-its-event-back.md)
+- [A withheld `safety` put raised `hold-ended`](bug-withheld-put-claims-to-end-a-hold.md)
 
 ### Security
 
@@ -990,6 +1000,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A reason passes for a rollback](bug-why-passes-for-a-rollback.md)
 - [A new device inherited a latch](bug-new-device-inherits-a-latch.md)
 - [A rename raised `missed` for a far rule that then fired](bug-rename-misses-a-far-match.md)
+- [A renamed rule that takes tuples raises `missed`, and then fires](bug-renamed-taker-raises-missed.md)
 
 ### Tests and checks
 
