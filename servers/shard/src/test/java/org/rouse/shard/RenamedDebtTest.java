@@ -42,6 +42,30 @@ class RenamedDebtTest {
                 .noneMatch(alarm -> alarm.startsWith("missed"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEventThatTheRuleTookUnderItsOldNameIsNotMissed(boolean failsOver) {
+        String before = rule("before", "get b/reader (\"v\", ?v)");
+        String after = rule("after", "get b/reader (\"v\", ?v)");
+        TestCampus campus = new TestCampus(before);
+        campus.gateway("b").sample("b/reader", 7);
+        campus.pass(200);
+        campus.dropsFeeds = true;
+        campus.submit("put a/store (1)");
+        campus.pass(200);
+        rename(campus, before, after);
+        campus.pass(200);
+        if (failsOver) {
+            campus.log("a").electAnother();
+        }
+        campus.dropsFeeds = false;
+        campus.pass(5_000);
+
+        assertThat(campus.outcomes("before")).containsExactly(Outcome.COMMITTED);
+        assertThat(campus.outcomes("after")).isEmpty();
+        assertThat(campus.alarms("a")).noneMatch(alarm -> alarm.startsWith("missed"));
+    }
+
     private static TestCampus renamed(int wanted, boolean failsOver) {
         return renamed("rd", wanted, failsOver);
     }
@@ -53,13 +77,7 @@ class RenamedDebtTest {
         campus.gateway("a").mute.add("a/fan");
         campus.submit("put a/store (1)");
         campus.pass(500);
-        BuildingPlan.Builder plan = BuildingPlan.newBuilder().addRules(after);
-        plan.getInheritanceBuilder()
-                .setFromVersion(1)
-                .addRulesBuilder()
-                .setFrom(Hashes.of(before))
-                .setTo(Hashes.of(after));
-        campus.installWith("a", plan);
+        rename(campus, before, after);
         campus.pass(500);
         if (failsOver) {
             campus.log("a").electAnother();
@@ -69,6 +87,16 @@ class RenamedDebtTest {
         campus.installWith("b", BuildingPlan.newBuilder().addFollowedBags("b/count"));
         campus.pass(5_000);
         return campus;
+    }
+
+    private static void rename(TestCampus campus, String before, String after) {
+        BuildingPlan.Builder plan = BuildingPlan.newBuilder().addRules(after);
+        plan.getInheritanceBuilder()
+                .setFromVersion(1)
+                .addRulesBuilder()
+                .setFrom(Hashes.of(before))
+                .setTo(Hashes.of(after));
+        campus.installWith("a", plan);
     }
 
     private static String rule(String name, String far) {

@@ -24,6 +24,9 @@ final class Installation {
         AlarmRenames.carryOut(state, plan, inheritance);
         state.rules.followPlan(state.plan, plan, inheritance, state.factVersion);
         Inheritances.renameSafetyRules(state, inheritance);
+        if (state.factVersion >= 6) {
+            state.takenAbroad.followPlan(state.plan, plan, inheritance);
+        }
         Map<String, IndexedBag> followed = new HashMap<>();
         if (state.factVersion >= 3) {
             state.highest = UnitCounters.highest(state);

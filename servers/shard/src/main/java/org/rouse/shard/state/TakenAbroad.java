@@ -1,10 +1,14 @@
 package org.rouse.shard.state;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Inheritance;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Verb;
+import org.rouse.rules.Rule;
 import org.rouse.shard.proto.StateImage;
 
 /**
@@ -31,6 +35,21 @@ public final class TakenAbroad {
                         .build());
             }
         }
+    }
+
+    /** A renamed rule has taken what it took under its old name. */
+    void followPlan(Plan old, Plan next, Inheritance inheritance) {
+        Map<String, String> newNames = new HashMap<>();
+        for (var rule : inheritance.getRulesList()) {
+            Rule from = old.rules().get(rule.getFrom());
+            Rule to = next.rules().get(rule.getTo());
+            if (from != null && to != null) {
+                newNames.put(from.name(), to.name());
+            }
+        }
+        takes.replaceAll(take -> take.toBuilder()
+                .setRule(newNames.getOrDefault(take.getRule(), take.getRule()))
+                .build());
     }
 
     void forgetUnshown(ShardState state) {
