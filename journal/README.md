@@ -195,6 +195,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Closing the wrong answers of 0.4.1](closing-the-wrong-answers.md)
 - [Trying to break the fixes for bad days](breaking-the-bad-day-fixes.md)
 - [A second review of changed tests](changed-tests-reviewed-again.md)
+- [Breaking the shard's new records](breaking-the-shards-records.md)
 
 ### Measuring
 
@@ -1001,6 +1002,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A new device inherited a latch](bug-new-device-inherits-a-latch.md)
 - [A rename raised `missed` for a far rule that then fired](bug-rename-misses-a-far-match.md)
 - [A renamed rule that takes tuples raises `missed`, and then fires](bug-renamed-taker-raises-missed.md)
+- [A renamed rule raised `missed` for an event that it had served](bug-renamed-rule-misses-an-event-that-it-took.md)
 
 ### Tests and checks
 
