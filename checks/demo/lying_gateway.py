@@ -10,7 +10,7 @@ from collections import defaultdict
 
 from campus import until
 
-CLUSTER_VERSION = 4
+CLUSTER_VERSION = 5
 FRAME = struct.Struct(">BHI")
 STAMP = struct.Struct(">iiqqH")
 ODD_NUMBERS = [0, 1, 2, 3, 255, 256, (1 << 31) - 1, 1 << 31, (1 << 32) - 1, 1 << 40, (1 << 63) - 1, 1 << 63, (1 << 64) - 1]
