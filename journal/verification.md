@@ -162,7 +162,7 @@ A part may state its clock's offset and uncertainty. To check a run on several m
 | `shown-in-time` | A part showed `applied` within 5 s of acting, or `dropped` if a wipe lost its acknowledgement. The time starts afresh after an outage, or a fault of a coordinator or gateway. It judges only simulated runs, and not the known misses: a radio whose frames collide, a cell in which a commit has 24 devices or more, and paths of over three hops. |
 | `no-bag-blocked` | No bag turns everyone away while nobody holds it. It fails when all attempts that name a bag, three or more, run out of time on it for over 30 s without an outage. A building whose commits mostly take over 0.5 s is excused, as overloaded. |
 | `enough-committed` | Half of the expected firings that no fault hindered are served. A twentieth is enough if attempts failed explicitly under the textbook protocol or above 8 firings a second a cell. `budget` is no excuse, but a rule is left out if the meters show that one of its devices spent a day and a half's allowance. |
-| `no-rule-starved` | No rule goes a minute, and five expected firings, without a commit. Only an outage of its devices or shard, an order to disable it, or a refusal as `overload` ends the count. An alarm does not, since `expects` says that the rule should commit. It sees nothing of rules with no `expects`. |
+| `no-rule-starved` | No rule goes a minute, and five expected firings, without a commit. Only an outage of its devices or shard, an order to disable it, or a refusal as `overload` ends the count. An alarm does not, since `expects` says that the rule should commit. A rule that takes no device's events has the five minutes that the manual allows, if the meters show a spent device: the check first lacked that, and failed soak seed 246 for a rationed heating loop. It sees nothing of rules with no `expects`. |
 | `waits-return` | From 30 s after the last fault, the p99 is within 10% of the p99 before the first. It fails only if the share of late firings has also risen by four standard errors, and needs 500 firings on each side. So a short run shows only a large rise. A surge is no fault, and is not judged. |
 | `battery-bound` | Between any two of its energy readings, a device keeps to the battery table: a quarter of a day's allowance an hour if nothing committed there, two more for rules on readings, and in all three an hour and seven a day. Beyond the quarter, each commit accounts only for being awake until it was acknowledged. Its own samples are left out. With an allowance below the default only transactions count, with a margin for the parts under way. |
 | `then-order` | What stands after `then` was voted on, and is carried out once, soon after the earlier stages are applied and never before; or a later commit superseded it when it might, and that is recorded. A put for another site arrives once and in order, within 30 s of the lines allowing it. |

@@ -5,6 +5,7 @@ import static org.rouse.verification.Story.FAN;
 import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
+import org.rouse.record.Energy;
 import org.rouse.record.FaultLine;
 import org.rouse.site.SiteFiles;
 import org.rouse.verification.checks.Check;
@@ -22,9 +23,18 @@ class ProgressChecksTest {
     }
 
     @Test
-    void aBatteryIsNoExcuseForStarving() {
+    void aBudgetThatTheMetersDoNotShowIsNoExcuse() {
         unservedEveryTenSeconds(10);
         story.txn(45_000).rule("purge").abort("budget");
+        story.breaks(Check.NO_RULE_STARVED, "served none");
+    }
+
+    @Test
+    void aRuleOnReadingsWithASpentDeviceHasFiveMinutes() {
+        story.endsAt(400_000).line(new Energy(Story.us(400_000), FAN, 9000, 54_000, 12_000, 4, 8, 8, 0, 0, 0, 0));
+        unservedEveryTenSeconds(31);
+        story.passes(Check.NO_RULE_STARVED);
+        story.ppm(320_000, 1500, "purge");
         story.breaks(Check.NO_RULE_STARVED, "served none");
     }
 

@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.rouse.record.Attempt;
+import org.rouse.rules.Line;
 import org.rouse.rules.Rule;
 import org.rouse.scenario.Link;
 import org.rouse.verification.history.Commit;
@@ -21,10 +23,12 @@ import org.rouse.verification.room.Expected;
 /**
  * A rule that the scenario keeps expecting commits at least once a minute, unless an outage is in its way or it is refused as {@code overload}
  * or as too wide for its cell.
- * One starved rule hardly shows in a whole site's figures. An alarm is no excuse, and neither is a battery.
+ * One starved rule hardly shows in a whole site's figures. An alarm is no excuse. A rule that takes no device's events may be rationed to one
+ * commit in five minutes, if the meters show that one of its devices has spent its share.
  */
 final class StarvedRules {
     private static final long LONGEST_US = 60 * Times.SECOND_US;
+    private static final long LONGEST_RATIONED_US = 5 * LONGEST_US;
     private static final int FEWEST_TO_JUDGE = 5;
     private static final double HOP_US = 2_200;
     private static final long OLDEST_VOTE_US = 2 * Times.SECOND_US;
@@ -33,20 +37,22 @@ final class StarvedRules {
 
     static void check(History history, Findings findings) {
         if (!history.record().run().protocol().equals("textbook")) {
+            Set<String> strained = BatteryBound.strained(history);
             Expected.in(history).stream()
                     .filter(firing -> firing.servedBy() == null)
                     .collect(groupingBy(firing -> firing.rule().name(), LinkedHashMap::new, toList()))
                     .values()
-                    .forEach(unserved -> check(history, unserved, findings));
+                    .forEach(unserved -> check(history, unserved, strained, findings));
         }
     }
 
-    private static void check(History history, List<Expected> unserved, Findings findings) {
+    private static void check(History history, List<Expected> unserved, Set<String> strained, Findings findings) {
         Rule rule = unserved.get(0).rule();
         Spans excused = history.outages()
                 .preventing(history.devicesOf(rule.lines()))
                 .union(history.outages().on(rule, "disable"))
                 .lengthened(TimeBounds.LOCK_US);
+        long longestUs = mayBeRationed(history, rule, strained) ? LONGEST_RATIONED_US : LONGEST_US;
         List<Expected> streak = new ArrayList<>();
         for (Expected firing : unserved) {
             long lastUs = atUs(streak.isEmpty() ? firing : streak.get(streak.size() - 1));
@@ -55,7 +61,7 @@ final class StarvedRules {
             }
             streak.add(firing);
             long fromUs = atUs(streak.get(0));
-            if (streak.size() >= FEWEST_TO_JUDGE && atUs(firing) - fromUs > LONGEST_US) {
+            if (streak.size() >= FEWEST_TO_JUDGE && atUs(firing) - fromUs > longestUs) {
                 findings.add(
                         rule.name() + " served none of its " + streak.size() + " firings from " + Times.millis(fromUs)
                                 + " ms to " + Times.millis(atUs(firing)) + " ms, with nothing in its way",
@@ -63,6 +69,14 @@ final class StarvedRules {
                 return;
             }
         }
+    }
+
+    private static boolean mayBeRationed(History history, Rule rule, Set<String> strained) {
+        return history.devicesOf(rule.lines()).stream().anyMatch(device -> strained.contains(device.name()))
+                && rule.when().stream()
+                        .noneMatch(line -> line instanceof Line.Seek seek
+                                && seek.is(Line.Verb.GET)
+                                && history.device(seek.bag()) != null);
     }
 
     private static boolean wasAnswered(History history, Rule rule, long fromUs, long toUs) {
