@@ -196,6 +196,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Trying to break the fixes for bad days](breaking-the-bad-day-fixes.md)
 - [A second review of changed tests](changed-tests-reviewed-again.md)
 - [Breaking the shard's new records](breaking-the-shards-records.md)
+- [The shard's records, the first bad days, and the chip](records-bad-days-and-the-chip.md)
 
 ### Measuring
 
