@@ -885,6 +885,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A new leader started a pump after an exempt command that it had not heard of](bug-next-leader-forgets-an-exempt-command.md)
 - [Deep sleepers stay locked, and overspend, after an outage](bug-sleepers-after-an-outage.md)
 - [A stage never outwaits a slow home](bug-stage-never-outwaits-a-slow-home.md)
+- [The plant's check took a breaker's wait for a new failure](bug-check-blames-a-breakers-wait.md)
 - [An event of a withheld part is taken twice](bug-withheld-part-gives-its-event-back.md)
 - [A withheld `safety` put raised `hold-ended`](bug-withheld-put-claims-to-end-a-hold.md)
 

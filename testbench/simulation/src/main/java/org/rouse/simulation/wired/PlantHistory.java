@@ -135,6 +135,20 @@ final class PlantHistory {
     /** A device as the API listed it. */
     record Showing(String device, long atUs, String health, Map<String, Double> tuples, Map<String, Double> standing) {}
 
-    /** A transaction aborted because this device could not be reached, or its deadline came as it {@code awaitedAVote}. */
-    record Unreached(String device, long begunUs, long atUs, boolean awaitedAVote) {}
+    /** A transaction aborted because this device could not be reached. A client's has an empty {@code rule}. */
+    record Unreached(String device, String rule, long begunUs, long atUs, Awaited awaited) {}
+
+    /** What a transaction was waiting for when its deadline came. */
+    enum Awaited {
+        VOTE,
+        /** An open breaker, which blames the device for a vote that came too late in an earlier round. */
+        BREAKER,
+        OTHER;
+
+        static Awaited of(String detail) {
+            return detail.contains("has not voted")
+                    ? VOTE
+                    : detail.contains("does not answer in time, so no device is woken") ? BREAKER : OTHER;
+        }
+    }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.rouse.simulation.wired.PlantHistory.Awaited;
 import org.rouse.simulation.wired.PlantHistory.Part;
 import org.rouse.simulation.wired.PlantHistory.PointName;
 import org.rouse.simulation.wired.PlantHistory.Showing;
@@ -17,6 +18,9 @@ import org.rouse.simulation.wired.PlantHistory.Trouble;
 final class PlantJudge {
     /** How long the health of a device may lag that of its cell, by docs/guide/health.md. */
     private static final long CELL_NEWS_US = 20_000_000;
+
+    /** How soon a breaker lets a rule try again, by docs/guide/batteries.md. */
+    private static final long TRIED_AGAIN_US = 10_000_000;
 
     private static final long RADIO_VOTE_US = 500_000;
 
@@ -110,7 +114,8 @@ final class PlantJudge {
                 .filter(abort -> abort.device().equals(device)
                         && calm.isWholeAt(abort.begunUs())
                         && calm.isWholeAt(abort.atUs())
-                        && !wasJustAsked(abort))
+                        && !wasJustAsked(abort)
+                        && !repeatsALateVote(abort))
                 .findFirst()
                 .ifPresent(
                         abort -> find("sound-is-served", abort.atUs(), "was called unreachable, and nothing ailed it"));
@@ -125,11 +130,23 @@ final class PlantJudge {
 
     /** A transaction that has waited for a hold or a lock until nearly its deadline blames the device that it has only just asked. */
     private boolean wasJustAsked(PlantHistory.Unreached abort) {
-        return abort.awaitedAVote()
+        return abort.awaited() == Awaited.VOTE
                 && LongStream.concat(
                                 history.moves.stream().mapToLong(PlantHistory.Move::atUs),
                                 history.commands.stream().mapToLong(PlantHistory.Command::proposedUs))
                         .anyMatch(atUs -> Math.abs(atUs - abort.atUs()) <= voteUs);
+    }
+
+    /** An attempt that a breaker holds back is recorded with the cause of its rule's failed round. That round is judged by itself. */
+    private boolean repeatsALateVote(PlantHistory.Unreached abort) {
+        return abort.awaited() == Awaited.BREAKER
+                && !abort.rule().isEmpty()
+                && history.unreached.stream()
+                        .anyMatch(failed -> failed.awaited() == Awaited.VOTE
+                                && failed.device().equals(device)
+                                && failed.rule().equals(abort.rule())
+                                && failed.atUs() < abort.atUs()
+                                && abort.atUs() - failed.atUs() <= TRIED_AGAIN_US);
     }
 
     private void everyPartEnds() {

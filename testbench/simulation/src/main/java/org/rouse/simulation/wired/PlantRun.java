@@ -193,9 +193,10 @@ final class PlantRun implements Recorder {
         if (decision.getReason() == Reason.UNREACHABLE) {
             history.unreached.add(new PlantHistory.Unreached(
                     decision.getBag(),
+                    decision.getRule(),
                     decision.getBegunUs(),
                     clock.nowUs(),
-                    decision.getDetail().contains("has not voted")));
+                    PlantHistory.Awaited.of(decision.getDetail())));
         }
         if (decision.getDetail().contains("faulty or in manual override")) {
             history.refusals.add(new PlantHistory.Refusal(

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.simulation.wired.PlantHistory.Awaited;
 import org.rouse.simulation.wired.PlantHistory.Command;
 import org.rouse.simulation.wired.PlantHistory.Move;
 import org.rouse.simulation.wired.PlantHistory.Part;
@@ -215,9 +216,37 @@ class PlantJudgeTest {
     @Test
     void aDriveThatIsUnreachableForItsNeighboursFaultIsIllegal() {
         history.troubles.add(new Trouble(Kind.OUTAGE, "neighbour", 0, us(100)));
-        history.unreached.add(new PlantHistory.Unreached(FAN, us(30), us(35), true));
+        history.unreached.add(new PlantHistory.Unreached(FAN, "clear", us(30), us(35), Awaited.VOTE));
 
         assertThat(broken()).containsExactly("sound-is-served");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "fan, clear, 30, VOTE, clear, 39.9, BREAKER, true",
+        "fan, clear, 30, VOTE, clear, 40.1, BREAKER, false",
+        "fan, clear, 30, VOTE, clear, 39.9, VOTE, false",
+        "fan, clear, 30, VOTE, clear, 39.9, OTHER, false",
+        "fan, clear, 30, BREAKER, clear, 39.9, BREAKER, false",
+        "fan, clear, 38, VOTE, clear, 44, BREAKER, false",
+        "fan, smoke, 30, VOTE, clear, 39.9, BREAKER, false",
+        "pump, clear, 30, VOTE, clear, 39.9, BREAKER, false",
+        "fan, '', 30, VOTE, '', 39.9, BREAKER, false"
+    })
+    void aBreakerMayBlameADriveOnlyForTenSecondsAfterItsRuleMissedAVoteForAReason(
+            String firstDevice,
+            String firstRule,
+            double firstAt,
+            Awaited first,
+            String rule,
+            double at,
+            Awaited awaited,
+            boolean isLegal) {
+        trouble(Kind.OUTAGE, 10, 18);
+        history.unreached.add(new PlantHistory.Unreached(firstDevice, firstRule, us(firstAt - 5), us(firstAt), first));
+        history.unreached.add(new PlantHistory.Unreached(FAN, rule, us(at - 5), us(at), awaited));
+
+        assertThat(broken()).isEqualTo(isLegal ? List.of() : List.of("sound-is-served"));
     }
 
     @Test
