@@ -26,3 +26,14 @@ Three of the 200 failed `no-false-miss`: [a skipped break kept a vote](bug-vote-
 
 A member that led straight after installing a snapshot dropped a pending brief hold, as after a real outage. The leader now sends the age of the snapshot's last entry with its pieces, which older nodes ignore.
 `SnapshotAgeTest` shows that the age arrives, and `LeaderFromSnapshotTest` that the hold stays. That test's log had told the new leader nothing, just as after a power cut, and now tells the age.
+
+## An append that brought nothing new
+
+**Showed.** Seed 57 of `StarvedCampusTest` failed with 17 findings. In b02, term 5's leader logged an outage of 5.3 s.
+
+**Cause.** That member had term 3's last entry promptly, and was cut off before it heard of the commit. When the cut healed 5.3 s later, an append of term 3 came that added nothing to its log.
+It noted the log's last entry as received again, which replaced the true time. As leader it passed the wrong age on.
+
+**Mended.** An entry keeps the time at which it first came (`ReceiptsTest`). No message or timer changes. That take-over now loses 29 ms, and the seed passes unchanged. No wider sweep was run.
+
+**Left.** By the code, a term has one time, that of its newest entry. If a new entry comes late, the earlier ones that are not yet applied look as late, so an outage can still be logged. No run has shown that.

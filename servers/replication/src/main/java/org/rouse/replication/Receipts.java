@@ -29,9 +29,11 @@ final class Receipts {
         this.nowUs = nowUs;
     }
 
-    /** This member has just made the entry, or had it from the leader that did. */
+    /** This member has just made the entry, or had it from the leader that did. One that it had before keeps its time. */
     void note(Position last) {
-        note(last, nowUs.getAsLong());
+        if (madeByUs(last.getIndex(), last.getTerm()).isEmpty()) {
+            note(last, nowUs.getAsLong());
+        }
     }
 
     /** Takes up what a later leader knows of the entries that it passes on. */
