@@ -633,6 +633,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A line that many tuples fit goes by the order of arrival](bug-many-tuples-go-by-arrival.md)
 - [One match committed twice after a failover](bug-match-commits-twice-after-failover.md)
 - [A match that passes between two buildings' bags fires twice](bug-match-handed-between-buildings-fires-twice.md)
+- [A commit that is heard late splits a match on one bag](bug-late-commit-splits-a-match.md)
 - [New equipment joined as overridden](bug-new-equipment-joins-as-overridden.md)
 - [A match that began just after its sensor's restart was superseded by an older `safety` put](bug-new-match-after-a-restart-is-superseded.md)
 - [A new request beside a reading counts as a returned token](bug-new-request-is-superseded.md)
