@@ -833,6 +833,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A wiped button lost its logged events in silence](bug-wipe-drops-logged-events.md)
 - [A rule on long sleepers never committed](bug-deep-sleepers-are-never-served.md)
 - [A `safety` call waited for seconds while badges swamped its cell](bug-safety-call-waits-in-a-swamped-cell.md)
+- [An emulated chip fell silent for good](bug-chips-frame-is-lost-in-the-air.md)
 
 ### Replication and overload
 

@@ -151,14 +151,18 @@ public final class DevicesShell {
         return shell;
     }
 
-    /** Gives a device that was left to run elsewhere its place in the air, without a socket. It waits for the loop. */
+    /**
+     * Gives a device that was left to run elsewhere its place in the air, without a socket. It waits for the loop.
+     * The antenna may be used from any thread.
+     */
     public Antenna admit(SiteDevice device, long hardwareId, Station station) {
         SimulatedCell cell = Objects.requireNonNull(cells.get(device.cell()));
-        return CompletableFuture.supplyAsync(
+        Antenna onTheLoop = CompletableFuture.supplyAsync(
                         () -> cell.admit(HardwareId.of(device.name()), hardwareId, station)
                                 .orElseThrow(),
                         loop::execute)
                 .join();
+        return (frame, sender) -> loop.execute(() -> onTheLoop.send(frame, sender));
     }
 
     public int deviceCount() {
