@@ -7,4 +7,4 @@
 **Cause.** Each chip's own thread handed its frames to the simulated air, whose agenda belongs to one thread. A step was lost, so the chip was never told that its frame had left, and its firmware sends one batch at a time.
 The fault was in `rouse chips`, and not in the firmware.
 
-**Mended.** `DevicesShell.admit` passes each frame to the air's loop.
+**Mended.** `DevicesShell.admit` passes each frame to the air's loop. Eight such longer runs then passed, side by side.

@@ -5,6 +5,7 @@
 **Wrong answers.** The five that [were left](closing-the-wrong-answers.md) are mended, or are stated limits. These are new.
 
 - [withheld-part-gives-its-event-back](bug-withheld-part-gives-its-event-back.md): a tuple can be taken twice. It comes from the fix for a start that outran an exempt rule, which drops one part and lets the rest of its commit stand. That is a half-applied commit with an alarm, and [its argument](bug-promised-start-outruns-an-exempt-rule.md) holds only with exposed commands in two buildings. The design should be thought through again.
+- [late-commit-splits-a-match](bug-late-commit-splits-a-match.md): a rule can commit twice for one match. Moved timing exposed it in `FaultSearchTest`, whose one run became an expected failure instead of being mended.
 - [renamed-taker-raises-missed](bug-renamed-taker-raises-missed.md): a false alarm.
 - With no test: [a torn record can move an output twice](nor-flash.md), and differing cluster files can found a second, empty cluster, where 0.4.1 would have waited.
 - The large sweeps were not repeated. Sweeps of hundreds of seeds on builds in between left 65100134 (`no-bag-blocked`), 100000558 (`no-rule-starved`), and the rough seeds 77311158, 77380054, 88200006, 98650038 and 98650054. The six late or stuck seeds of the last sweep were not traced.
@@ -13,6 +14,7 @@
 
 - The rough sweep excuses the lateness of rules that `plan` refuses. So seeds 77310174, 77310420 and 77380038 are refused, and not served. `apply` refuses nothing, and `plan` accepts such a rule in a cell whose paths are not yet known.
 - Small rules on conditions may spend 16 days' allowance in an hour, where it was two. An hour's peak cannot be served within two.
+- `sound-is-served` excuses a breaker's repeat of a late vote for the manual's 10 s, after wired seed 147 failed. A second reader accepted that. So a drive that is merely busy can delay a `safety` rule by about 8 s.
 - Three fixes of [the penalties](penalties.md) have no test that fails without them.
 - Nobody else has read the five minutes that `no-rule-starved` allows a rationed rule, the four checks that [the review](changed-tests-reviewed-again.md) tightened, or its change to `HoldAfterPowerCutTest`.
 - `checks/independent/run --mixed` demands the order of events of leaders of 0.4.1 too, and fails. It does not know of withheld parts.
@@ -52,7 +54,7 @@ The rest are mostly single runs on a very busy machine, and their entries have t
 
 | code | run | result |
 |---|---|---|
-| `6c392b756` | CI's | 54 of 54 |
+| `6c392b756`, `d751e1121` | CI's | 54 of 54 each |
 | before `302e3c45c` | `--upgrade-from` 0.4.1 `--mixed`, seed 70654 | **51 of 54.** `tokens-expire`, since mended; `once-a-match` and `events-in-order` |
 | with that fix | the same | **52 of 54.** All nine commits out of order came from a leader of 0.4.1, and none of 521 from this release's. |
 
