@@ -99,7 +99,7 @@ final class DiskAlarms {
                 lastHeard.put(seat.getNode(), beat);
                 slowDisks.compute(
                         seat.getNode(),
-                        (node, before) -> !beat.getDiskSlow() && !beat.getDiskHangs()
+                        (node, before) -> beat.getSlowSyncMs() == 0 && !beat.getDiskHangs()
                                 ? null
                                 : before != null ? before : slowDisk(node));
             }

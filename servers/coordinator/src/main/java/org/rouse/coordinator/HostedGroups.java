@@ -399,8 +399,8 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
     }
 
     @Override
-    public boolean diskIsSlow() {
-        return disk.isSlow();
+    public int slowSyncMs() {
+        return disk.slowSyncMs();
     }
 
     @Override

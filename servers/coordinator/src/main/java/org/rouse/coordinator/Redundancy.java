@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,12 +38,13 @@ public final class Redundancy {
     /** The nodes that are up, in groups that have no more up than they need. */
     private final Set<String> lastUp = new HashSet<>();
 
-    /** {@code whole} are those of the ready that have all of the history too, and {@code quick} those whose disks are not slow. */
-    private record Voters(Placement group, int majority, List<String> ready, List<String> whole, List<String> quick) {
+    /** {@code whole} are those of the ready that have all of the history too, and {@code slowSyncMs} is 0 for each whose disk is not slow. */
+    private record Voters(
+            Placement group, int majority, List<String> ready, List<String> whole, Map<String, Integer> slowSyncMs) {
         boolean needs(String node) {
             List<String> keepers = whole.isEmpty() ? ready : whole;
             return (ready.contains(node) && spare() < 1)
-                    || (quick.contains(node) && quickSpare() < 1)
+                    || syncMsOfAMajority(voter -> !voter.equals(node)) > 2 * syncMsOfAMajority(voter -> true)
                     || (keepers.contains(node) && whole.size() <= majority);
         }
 
@@ -51,7 +53,17 @@ public final class Redundancy {
         }
 
         int quickSpare() {
-            return Math.max(0, quick.size() - majority);
+            return Math.max(0, Collections.frequency(slowSyncMs.values(), 0) - majority);
+        }
+
+        private long syncMsOfAMajority(Predicate<String> among) {
+            return ready.stream()
+                    .filter(among)
+                    .mapToLong(voter -> requireNonNull(slowSyncMs.get(voter)))
+                    .sorted()
+                    .skip(majority - 1L)
+                    .findFirst()
+                    .orElse(0);
         }
     }
 
@@ -96,10 +108,10 @@ public final class Redundancy {
                 .filter(node ->
                         !requireNonNull(staying.get(node)).getCopyingList().contains(lead.getGroup()))
                 .toList();
-        List<String> quick = ready.stream()
-                .filter(node -> !requireNonNull(staying.get(node)).getDiskSlow())
-                .toList();
-        return new Voters(group, lead.getVotersCount() / 2 + 1, ready, whole, quick);
+        Map<String, Integer> slowSyncMs = new HashMap<>();
+        ready.forEach(
+                node -> slowSyncMs.put(node, requireNonNull(staying.get(node)).getSlowSyncMs()));
+        return new Voters(group, lead.getVotersCount() / 2 + 1, ready, whole, slowSyncMs);
     }
 
     /** Whether the figures may be too low only because a group is between two leaders. */

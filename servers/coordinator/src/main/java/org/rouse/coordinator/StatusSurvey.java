@@ -116,7 +116,7 @@ final class StatusSurvey {
                     node,
                     Places.of(seat),
                     beat != null && !beat.getDiskHangs(),
-                    beat != null && beat.getDiskSlow(),
+                    beat != null && beat.getSlowSyncMs() > 0,
                     seat.getLeaving(),
                     (int) replicas,
                     (int) leads,

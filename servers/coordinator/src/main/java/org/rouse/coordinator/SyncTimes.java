@@ -13,18 +13,24 @@ final class SyncTimes {
 
     private long syncedUs = Long.MIN_VALUE;
     private long measureUs;
+    private long slowSyncUs;
     private boolean slow;
 
     /** A sync stands for the time since the last one, but no single sync fills the measure. */
     synchronized void add(long tookUs, long bytes, long nowUs) {
         long spanUs = syncedUs == Long.MIN_VALUE ? tookUs : nowUs - syncedUs;
         syncedUs = nowUs;
-        measureUs += tookUs >= SLOW_US + bytes / BYTES_A_US ? Math.min(spanUs, FULL_US / 2) : -(spanUs + 1) / 2;
+        boolean isSlow = tookUs >= SLOW_US + bytes / BYTES_A_US;
+        if (isSlow) {
+            slowSyncUs = measureUs == 0 ? tookUs : (3 * slowSyncUs + tookUs) / 4;
+        }
+        measureUs += isSlow ? Math.min(spanUs, FULL_US / 2) : -(spanUs + 1) / 2;
         measureUs = Math.max(0, Math.min(measureUs, FULL_US));
         slow = measureUs == FULL_US || (slow && measureUs > 0);
     }
 
-    synchronized boolean isSlow() {
-        return slow;
+    /** The mean of the last few slow syncs, or 0 if the disk is not slow. */
+    synchronized int slowSyncMs() {
+        return slow ? Math.toIntExact(slowSyncUs / 1_000) : 0;
     }
 }

@@ -69,8 +69,8 @@ final class WatchedDisk implements Disk {
     }
 
     /** Whether commits that needed this disk would be late. Any thread may ask. */
-    boolean isSlow() {
-        return syncTimes.isSlow();
+    int slowSyncMs() {
+        return syncTimes.slowSyncMs();
     }
 
     /** A node at rest writes nothing that could hang. Deleting a file that is not there syncs the folder. */

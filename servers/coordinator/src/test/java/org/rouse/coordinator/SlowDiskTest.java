@@ -65,6 +65,16 @@ class SlowDiskTest {
         assertThat(slowDiskAlarms(status)).hasSize(3);
     }
 
+    /** two-slow-disks-pass-for-spares */
+    @Test
+    void ofTwoSlowDisksTheBetterIsNeeded() {
+        site.cluster.disk(2).setSyncUs(120_000);
+        site.cluster.disk(3).setSyncUs(700_000);
+        pass(20, 1, true);
+
+        assertThat(site.cluster.status(1).margin().safeToRestart()).containsExactly(name(3));
+    }
+
     private void stall(int seconds) {
         site.cluster.disk(3).setSyncUs(seconds * 1_000_000L);
         pass(1, 1, true);

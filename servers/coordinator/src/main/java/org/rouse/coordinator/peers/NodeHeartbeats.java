@@ -108,7 +108,7 @@ public final class NodeHeartbeats {
 
         boolean diskHangs();
 
-        boolean diskIsSlow();
+        int slowSyncMs();
 
         Disk.Space diskSpace();
 
@@ -470,7 +470,7 @@ public final class NodeHeartbeats {
             LOG.info("{}'s disk is writing again.", self);
         }
         diskHung = hangs;
-        own.setDiskHangs(hangs).setDiskSlow(node.diskIsSlow()).setSlow(own.getSlow() || hangs);
+        own.setDiskHangs(hangs).setSlowSyncMs(node.slowSyncMs()).setSlow(own.getSlow() || hangs);
         Disk.Space space = node.diskSpace();
         own.setDiskFreeMib(space.freeBytes() >> 20).setDiskTotalMib(space.totalBytes() >> 20);
     }
