@@ -27,9 +27,8 @@ records after it would then be lost, with the frame counts that they reserve.
 **What is assumed**, since firmware cannot tell otherwise without an erase at every boot: a write that cleared no bit was not
 begun; one that left a trace keeps one; a torn erase reads the same at each boot, and does not spare the mark while it clears all else.
 
-**One corner is left.** If six pages are live and the last is full, there is no room for the copy. A checkpoint stands in for it, and the
-last record's outputs are driven before that is whole. If that very record is torn, reads as whole once, and the power fails again, an
-output can move back and then be commanded again.
+**On full flash** there is no room for the copy, and a checkpoint stands in for it. The boot once acted before that was whole
+([bug-torn-record-moves-an-output-twice.md](bug-torn-record-moves-an-output-twice.md)).
 
 **Earlier firmware** would find its old ring half erased, and use frame counts again. So a page's mark is written as a checkpoint of the old
 format, with the highest position and an unknown change. 0.4.1 stops at it.

@@ -15,7 +15,7 @@ import org.rouse.wire.Downlink;
 
 /**
  * What a journal promises, with no flash in it: a boot finds the state after some whole turn, and never one from before the last
- * turn that was confirmed. The state is a list of notes and a count, which stands for the counts of frames and only rises.
+ * turn that was confirmed, or that a boot has acted on. The state is a list of notes and a count, which stands for the counts of frames and only rises.
  */
 final class JournalModel {
     static final Provisioning DEVICE = new Provisioning(
@@ -71,6 +71,8 @@ final class JournalModel {
                     + " notes, which is none of the states from count " + possible.get(0).count + " on");
         }
         unconfirmed = 0;
+        long found = now.count;
+        journal.afterWrites(() -> possible.removeIf(earlier -> earlier.count < found));
     }
 
     /** One turn, which is mostly as short as a vote's, but can be longer than a page. */

@@ -135,6 +135,26 @@ class JournalPropertyTest {
         }
     }
 
+    /** Its records leave no pause for a checkpoint, so at the end of the sixth page a boot has no room to write the last again. */
+    @Test
+    void aBootOnFullFlashActsOnATornRecordOnlyOnceItIsSureToStay() {
+        SplittableRandom random = new SplittableRandom(1);
+        JournalModel model = new JournalModel(200);
+        JournalBench bench = boot(new NorFlash(new MemoryFlash(), 8), model);
+        while (bench.isBusy()) {
+            bench.step();
+        }
+        while (bench.bytesWritten() < FLASH_BYTES) {
+            model.shortTurn(bench.journal());
+            bench.step();
+            for (int tear = bench.roomInPage() <= 2 * CHUNK_BYTES ? 40 : 0; tear > 0; tear--) {
+                JournalModel ofCopy = new JournalModel(model);
+                JournalBench copy = boot(bench.afterPowerCut(random), ofCopy);
+                boot(copy.afterPowerCut(random), ofCopy);
+            }
+        }
+    }
+
     private static boolean eraseSome(JournalBench bench) {
         bench.journal().radioSends();
         bench.step();

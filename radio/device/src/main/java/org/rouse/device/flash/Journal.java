@@ -149,12 +149,14 @@ public final class Journal implements ChangeLog {
     /** The board has finished the write. */
     public void written() {
         int checkpoints = store.unfinishedCheckpoints();
-        if (store.written()) {
+        boolean endsRecord = store.written();
+        if (store.unfinishedCheckpoints() < checkpoints) {
+            memory.setCheckpointing(checkpoints > 1);
+        }
+        if (endsRecord) {
             Sealed record = sealed.remove();
             unwrittenBytes -= record.bytes;
             reveal(record);
-        } else if (store.unfinishedCheckpoints() < checkpoints) {
-            memory.setCheckpointing(checkpoints > 1);
         }
     }
 

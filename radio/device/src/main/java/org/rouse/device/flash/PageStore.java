@@ -74,6 +74,8 @@ final class PageStore implements RecordStore {
     private int pagesSpokenFor;
     /** What the boot has read is no base for more records, until a checkpoint has replaced it. */
     private boolean awaitsCheckpoint;
+    /** That checkpoint is also the second copy of the last record. */
+    private boolean checkpointRepeatsRecord;
 
     private long recordsWritten;
     private int freeSlices;
@@ -109,18 +111,19 @@ final class PageStore implements RecordStore {
         }
     }
 
-    /** The record may be torn, and read as whole only this once. */
+    /** The record may be torn, and read as whole only this once. With no room for a copy, a checkpoint stands in for one. */
     @Override
     public boolean resume(byte[] lastRecord) {
         int bytes = PageLayout.roundUp(lastRecord.length, WORD_BYTES);
         int newPages = offset + bytes <= PAGE_BYTES ? 0 : PageLayout.pages(bytes);
         if (awaitsCheckpoint || pagesSpokenFor + newPages > pages.count() - MOST_PAGES) {
             awaitsCheckpoint = true;
+            checkpointRepeatsRecord = true;
             offset = PAGE_BYTES;
-            return false;
+        } else {
+            append(lastRecord);
+            offset = PageLayout.landing(offset);
         }
-        append(lastRecord);
-        offset = PageLayout.landing(offset);
         return true;
     }
 
@@ -175,6 +178,9 @@ final class PageStore implements RecordStore {
             pages.endStep();
         } else if (ended == Write.CHECKPOINT && isWhole(checkpoints.element())) {
             adopt(checkpoints.remove());
+            boolean repeated = checkpointRepeatsRecord;
+            checkpointRepeatsRecord = false;
+            return repeated;
         } else if (ended == Write.RECORD && isWhole(records.element())) {
             records.remove();
             recordsWritten++;

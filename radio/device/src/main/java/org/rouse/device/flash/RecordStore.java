@@ -10,7 +10,7 @@ interface RecordStore {
     /**
      * Makes the last record that the boot has read safe to rely on, before anything that is appended. Called first.
      *
-     * @return whether that has appended it again
+     * @return whether that takes a write, for which the record counts as unwritten again
      */
     boolean resume(byte[] lastRecord);
 
