@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.rules.RuleText;
@@ -31,15 +30,62 @@ class RenamedDebtTest {
         assertThat(campus.alarms("a")).contains("missed after");
     }
 
-    @Test
-    @KnownBug(name = "renamed-taker-raises-missed", failsWith = "the alarms of a rule that fired")
-    void aRuleThatTakesItsFarTupleFiresWithoutAnAlarm() {
-        TestCampus campus = renamed("get", 0, false);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRuleThatTakesItsFarTupleFiresWithoutAnAlarm(boolean failsOver) {
+        TestCampus campus = renamed("get", 0, failsOver);
 
         assertThat(campus.outcomes("after")).containsExactly(Outcome.COMMITTED);
         assertThat(campus.alarms("a"))
                 .as("the alarms of a rule that fired")
                 .noneMatch(alarm -> alarm.startsWith("missed"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOwedEventIsServedWithoutAnAlarmByThisLeaderOrTheNext(boolean failsOver) {
+        TestCampus campus = renamedWithAnEvent(failsOver);
+        copyTheRenamedBag(campus);
+        campus.log("a").electAnother();
+        campus.pass(5_000);
+
+        assertThat(campus.outcomes("after")).containsExactly(Outcome.COMMITTED);
+        assertThat(campus.alarms("a")).noneMatch(alarm -> alarm.startsWith("missed"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOwedEventThatHasGoneIsMissedOnceThoughAnotherFires(boolean failsOver) {
+        TestCampus campus = renamedWithAnEvent(failsOver);
+        campus.submit("get b/reader (\"v\", 7)");
+        campus.gateway("b").sample("b/reader", 8);
+        campus.pass(1_000);
+        copyTheRenamedBag(campus);
+        campus.log("a").electAnother();
+        campus.pass(5_000);
+
+        assertThat(campus.outcomes("after")).endsWith(Outcome.COMMITTED).hasSizeLessThanOrEqualTo(2);
+        assertThat(campus.alarms("a")).contains("missed after");
+    }
+
+    @Test
+    void aDebtThatALaterLeaderInheritsIsMissedIfItsRuleIsRemoved() {
+        TestCampus campus = renamedWithAnEvent(true);
+        campus.installWith("a", BuildingPlan.newBuilder());
+        campus.pass(1_000);
+
+        assertThat(campus.outcomes("after")).containsExactly(Outcome.ABORTED);
+    }
+
+    private static TestCampus renamedWithAnEvent(boolean failsOver) {
+        String before = rule("before", "rd b/tokens (_); get b/reader (\"v\", ?v)");
+        String after = rule("after", "rd b/count (\"n\", 0); get b/reader (\"v\", ?v)");
+        TestCampus campus = new TestCampus(before);
+        campus.gateway("a").mute.add("a/fan");
+        campus.gateway("b").sample("b/reader", 7);
+        campus.submit("put a/store (1)");
+        renameWhileOwed(campus, before, after, failsOver);
+        return campus;
     }
 
     @ParameterizedTest
@@ -76,6 +122,12 @@ class RenamedDebtTest {
         TestCampus campus = new TestCampus(before);
         campus.gateway("a").mute.add("a/fan");
         campus.submit("put a/store (1)");
+        renameWhileOwed(campus, before, after, failsOver);
+        copyTheRenamedBag(campus);
+        return campus;
+    }
+
+    private static void renameWhileOwed(TestCampus campus, String before, String after, boolean failsOver) {
         campus.pass(500);
         rename(campus, before, after);
         campus.pass(500);
@@ -84,9 +136,12 @@ class RenamedDebtTest {
         }
         campus.gateway("a").mute.clear();
         campus.pass(1_000);
-        campus.installWith("b", BuildingPlan.newBuilder().addFollowedBags("b/count"));
+    }
+
+    private static void copyTheRenamedBag(TestCampus campus) {
+        campus.installWith(
+                "b", BuildingPlan.newBuilder().addFollowedBags("b/count").addFollowedBags("b/reader"));
         campus.pass(5_000);
-        return campus;
     }
 
     private static void rename(TestCampus campus, String before, String after) {
