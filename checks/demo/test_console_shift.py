@@ -228,6 +228,14 @@ class ShiftTest(ClusterCase):
         self.assertGreater(losses[0], 0)
         self.assertEqual("\ufeff" + ",".join(links[0]), self.run_rouse("links", "--csv").stdout.splitlines()[0])
 
+        slowest = self.rouse("slow", "--by", "room")["rows"]
+        self.assertEqual([row["mean_ms"] for row in slowest], sorted((row["mean_ms"] for row in slowest), reverse=True))
+        blamed = next(row["device"] for row in slowest if row.get("device"))
+        self.assertRegex(self.run_rouse("slow").stdout, r"\d+ ms +\d+ ms +\S+ +\d+%")
+        self.visit("slow?by=room")
+        self.browser.await_text("tbody", blamed)
+        self.look("slow")
+
         self.assertEqual([(zone["name"], zone["held"]) for zone in self.rouse("zones")["rows"]], [("east", 1), ("west", 0)])
         self.assertRegex(self.run_rouse("points", ROOM).stdout, r"(?s)pressure.pa +sensor +-9 Pa .*sign.text .*client:ann \(manual\)")
 

@@ -53,6 +53,7 @@ public final class Tour {
         seen.put("listRules", api.listRules(null, null, null, null));
         seen.put("listLocks", api.listLocks(null, null, null));
         seen.put("listBatteries", api.listBatteries(null, null, null, null, null));
+        seen.put("listSlow", api.listSlow(null, null, null, null));
         seen.put("listLinks", api.listLinks(null, null, null));
         seen.put("listZones", api.listZones(null, null, null, null, null));
         seen.put("listPoints", api.listPoints(null, null, null, null, null, null, null));

@@ -9,6 +9,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.LinkRow;
 import org.rouse.messages.proto.LockRow;
+import org.rouse.messages.proto.SlowRow;
 import org.rouse.messages.proto.TimelineRow;
 
 /** What leaders, and those who merge their inspections, must agree on. */
@@ -46,6 +47,10 @@ public final class Figures {
             .thenComparingInt(LinkRow::getPathLossPercent)
             .reversed()
             .thenComparing(LinkRow::getDevice);
+    public static final Comparator<SlowRow> SLOWEST_FIRST = Comparator.comparingLong(SlowRow::getMeanMs)
+            .reversed()
+            .thenComparing(SlowRow::getName)
+            .thenComparing(SlowRow::getBuilding);
     public static final Comparator<LockRow> OLDEST_FIRST =
             Comparator.comparingLong(LockRow::getSinceUs).thenComparing(LockRow::getBag);
     public static final Comparator<TimelineRow> NEWEST_FIRST =

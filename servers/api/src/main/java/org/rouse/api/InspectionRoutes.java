@@ -147,6 +147,19 @@ final class InspectionRoutes {
         list(call, View.LINKS, Inspection::getLinksList, Figures.LOSSIEST_FIRST);
     }
 
+    void slow(Call call) {
+        list(call, View.SLOW, Inspection::getSlowList, Figures.SLOWEST_FIRST, "by");
+    }
+
+    private static Inspect.Grouping grouping(@Nullable String by) {
+        return switch (by == null ? "rule" : by) {
+            case "rule" -> Inspect.Grouping.RULE;
+            case "room" -> Inspect.Grouping.ROOM;
+            case "template" -> Inspect.Grouping.TEMPLATE;
+            default -> throw Rejection.invalid("by must be rule, room or template");
+        };
+    }
+
     void zones(Call call) {
         list(call, View.ZONES, Inspection::getZonesList, Comparator.comparing(ZoneRow::getName), "after", "under");
     }
@@ -323,6 +336,7 @@ final class InspectionRoutes {
                 .setSearch(bounded("search", query.optionalText("search")))
                 .setAfter(bounded("after", query.optionalText("after")))
                 .setChangedWithinMs(query.number("changed_within_ms", 0, LONGEST_WITHIN_MS))
+                .setBy(grouping(query.optionalText("by")))
                 .setUnder(zone(query))
                 .setPoint(bounded("point", query.optionalText("point")))
                 .setAfterPoint(bounded("after_point", query.optionalText("after_point")))

@@ -133,6 +133,9 @@ final class Routes {
         router.get("/v1/links")
                 .handler(
                         inScope(VIEWER, (call, token) -> inspections.apply(call).links(call)));
+        router.get("/v1/slow")
+                .handler(
+                        inScope(VIEWER, (call, token) -> inspections.apply(call).slow(call)));
         router.get("/v1/zones")
                 .handler(
                         inScope(VIEWER, (call, token) -> inspections.apply(call).zones(call)));

@@ -202,7 +202,7 @@ final class ScopedRequests {
         Inspection none = Inspection.newBuilder().setNowUs(found.getNowUs()).build();
         return switch (view) {
             // The leader has applied the scope to these, so that pages are full and totals right.
-            case DEVICES, RULES, SETTINGS, HOLDS, LATCHES, LOCKS, BATTERIES, TIMELINES, ZONES, POINTS, LINKS ->
+            case DEVICES, RULES, SETTINGS, HOLDS, LATCHES, LOCKS, BATTERIES, TIMELINES, ZONES, POINTS, LINKS, SLOW ->
                 names.shown(found);
             case TIMELINE ->
                 found.toBuilder()

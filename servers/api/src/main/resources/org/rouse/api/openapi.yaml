@@ -266,7 +266,7 @@ paths:
   /v1/batteries:
     get:
       operationId: listBatteries
-      summary: Batteries, worst first, by an estimate from the parts and samples that each leader has counted.
+      summary: Batteries, worst first, by an estimate from the parts and samples of the last day or two.
       parameters:
         - {$ref: "#/components/parameters/Search"}
         - {$ref: "#/components/parameters/OnlyBuilding"}
@@ -290,6 +290,20 @@ paths:
         "200":
           description: What the leaders that answered know.
           content: {application/json: {schema: {$ref: "#/components/schemas/Links"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/slow:
+    get:
+      operationId: listSlow
+      summary: The rules, rooms or templates with the longest mean waits of the last day or two.
+      parameters:
+        - {$ref: "#/components/parameters/Search"}
+        - {$ref: "#/components/parameters/OnlyBuilding"}
+        - {$ref: "#/components/parameters/Rows"}
+        - {name: by, in: query, description: What each row stands for., schema: {type: string, enum: [rule, room, template], default: rule}}
+      responses:
+        "200":
+          description: What the leaders that answered know.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Slow"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/zones:
     get:
@@ -976,6 +990,26 @@ components:
         hops: {type: integer, description: Zero for a silent device whose way was never learnt. Its losses then mean nothing.}
         loss_percent: {type: integer, description: On each hop.}
         path_loss_percent: {type: integer, description: Over all its hops.}
+    Slow:
+      allOf:
+        - {$ref: "#/components/schemas/Listed"}
+        - {type: object, properties: {rows: {type: array, items: {$ref: "#/components/schemas/SlowRow"}}}}
+    SlowRow:
+      type: object
+      properties:
+        name: {type: string}
+        building: {type: string}
+        firings: {type: integer, format: int64}
+        mean_ms: {type: integer, format: int64}
+        worst_ms: {type: integer, format: int64}
+        counted_s: {type: integer, format: int64}
+        device: {type: string, nullable: true, description: The one that took longest to vote and to act.}
+        device_share: {type: number, description: "How much of the waits was that device's own, from 0 to 1."}
+        hops: {type: integer}
+        loss_percent: {type: integer, description: On each hop.}
+        cell: {type: string, nullable: true}
+        channel_use: {type: number, description: "How busy that cell's channel is now, from 0 to 1."}
+        gateway_delay_ms: {type: integer, description: What that cell's gateway now adds to a wait.}
     Zones:
       allOf:
         - {$ref: "#/components/schemas/Listed"}

@@ -65,6 +65,7 @@ class RouteScopesTest extends ApiFixture {
             GET /v1/latches filtered ?building=b2
             GET /v1/batteries filtered ?building=b2
             GET /v1/links filtered ?building=b2
+            GET /v1/slow filtered ?building=b2
             GET /v1/zones filtered ?under=b2
             GET /v1/points filtered ?under=b2/lab
             GET /v1/cells filtered ?building=b2

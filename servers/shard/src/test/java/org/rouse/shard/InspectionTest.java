@@ -63,6 +63,7 @@ class InspectionTest {
                 "rule staged\nwhen\nrd a/co2 (\"v\", > 10)\ndo\nput a/fan (\"v\", 1)\nthen\nput a/lamp (\"v\", 1)\nend");
         // A stage is over only on a device that has been heard since it joined, as firmware is at once.
         gateway.sample("a/fan", 0);
+        gateway.sample("a/lamp", 0);
         gateway.sample("a/co2", 11);
         campus.pass(1_000);
 

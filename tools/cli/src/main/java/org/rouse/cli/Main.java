@@ -59,6 +59,7 @@ import org.rouse.cli.watching.BatteriesCommand;
 import org.rouse.cli.watching.HistoryCommand;
 import org.rouse.cli.watching.LinksCommand;
 import org.rouse.cli.watching.PointsCommand;
+import org.rouse.cli.watching.SlowCommand;
 import org.rouse.cli.watching.StatusCommand;
 import org.rouse.cli.watching.TrendCommand;
 import org.rouse.cli.watching.WatchCommand;
@@ -141,6 +142,7 @@ public final class Main {
         commands.put("latches", LatchesCommand.class);
         commands.put("batteries", BatteriesCommand.class);
         commands.put("links", LinksCommand.class);
+        commands.put("slow", SlowCommand.class);
         commands.put("zones", ZonesCommand.class);
         commands.put("points", PointsCommand.class);
         commands.put("rd", RdCommand.class);

@@ -310,6 +310,11 @@ public final class RouseClient {
                 Battery.class);
     }
 
+    /** The longest mean waits first. {@code by} is {@code rule}, {@code room} or {@code template}. */
+    public Rows<SlowRule> slow(String search, String by, int limit) {
+        return page("/v1/slow?limit=" + limit + "&by=" + encode(by) + "&search=" + encode(search), SlowRule.class);
+    }
+
     /** The links of silent devices, and then those that lose the most frames. */
     public Rows<LinkQuality> links(String search, int limit) {
         return page("/v1/links?limit=" + limit + "&search=" + encode(search), LinkQuality.class);

@@ -17,11 +17,12 @@ import {points} from './points.js';
 import {isStrayTap, wasSeen, watchingButtons} from './presses.js';
 import {settings} from './settings.js';
 import {timeline} from './timeline.js';
+import {slow} from './slow.js';
 import {batteries, links} from './upkeep.js';
 import {why} from './why.js';
 
 const PAGES = new Map(Object.entries(
-  {health, alarms, points, point, holds, latches, settings, audit, batteries, links, devices, cells, rules, why, transactions, timeline, locks}));
+  {health, alarms, points, point, holds, latches, settings, audit, batteries, links, slow, devices, cells, rules, why, transactions, timeline, locks}));
 const REFRESH_MS = 1000;
 const LATE_MS = 3000;
 const TYPING_MS = 120;

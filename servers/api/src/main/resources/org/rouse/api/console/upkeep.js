@@ -52,7 +52,7 @@ export const batteries = list({
   ],
   ifEmpty: view => dueDays(view) ? 'No battery is low, or due by a date that the site gives.' : 'The site has no devices on batteries.',
   about: 'Only “low” comes from the device. A due date needs the label battery_fitted in devices.csv. The drain is an estimate, from the parts '
-    + 'and samples that the leader has counted since it took over. An export has every battery that is due, or the worst 1,000 drains.',
+    + 'and samples of the last day or two. An export has every battery that is due, or the worst 1,000 drains.',
 });
 
 const ifLearnt = cell => row => row.hops > 0 ? cell(row) : '';

@@ -11,9 +11,9 @@ import org.rouse.rules.BatteryLabel;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.Limits;
 import org.rouse.shard.leading.LeaderContext;
-import org.rouse.shard.tracing.DeviceUsage;
+import org.rouse.shard.state.RunningTally;
 
-/** Devices do not report their charge, so it is estimated from the parts and samples that this leader has counted. */
+/** Devices do not report their charge, so it is estimated from the parts and samples of the last day or two. */
 public final class Batteries {
     /** Over a shorter time, one firing would look like a steady drain. */
     private static final long SHORTEST_AVERAGE_S = 600;
@@ -41,11 +41,11 @@ public final class Batteries {
     }
 
     public static BatteryRow row(LeaderContext context, DeviceSpec device) {
-        DeviceUsage usage = context.trace().usage(device.getName());
-        long countedS = context.trace().countedUs() / 1_000_000;
-        double samplesUc = usage.samples() * Figures.SAMPLE_UC;
-        double allUc = samplesUc + usage.parts() * Figures.PART_UC;
-        Map.Entry<String, Long> busiest = usage.busiest();
+        RunningTally usage = context.trace().spending(device.getName());
+        long countedS = context.trace().talliedUs() / 1_000_000;
+        double samplesUc = usage.samples * Figures.SAMPLE_UC;
+        double allUc = samplesUc + usage.count * Figures.PART_UC;
+        Map.Entry<String, Long> busiest = usage.chiefCause();
         double busiestUc = busiest.getValue() * Figures.PART_UC;
         double estimatedUa = allUc / Math.max(countedS, SHORTEST_AVERAGE_S);
         double lastingUa = Math.max(device.getAllowanceUa(), countedS < DAY_S ? 0 : estimatedUa);
@@ -58,8 +58,8 @@ public final class Batteries {
                 .setLow(context.state().device(device.getName()).condition() == Fitness.LOW_BATTERY)
                 .setEstimatedUa(estimatedUa)
                 .setAllowanceUa(device.getAllowanceUa())
-                .setParts(usage.parts())
-                .setSamples(usage.samples())
+                .setParts(usage.count)
+                .setSamples(usage.samples)
                 .setCountedS(countedS)
                 .setDrainedBy(samplesUc > busiestUc ? "its own reports" : busiest.getKey())
                 .setDrainedShare(allUc == 0 ? 0 : Math.max(samplesUc, busiestUc) / allUc)

@@ -94,6 +94,7 @@ public final class Inspector {
             case ZONES -> tree.zones(request, search).forEach(found::addZones);
             case POINTS -> found.addAllPoints(tree.points(request, search));
             case LINKS -> links(request, search).forEach(found::addLinks);
+            case SLOW -> SlowRows.page(context, cells, request, search).forEach(found::addSlow);
             case RULES -> rules(request, search).forEach(found::addRules);
             case SETTINGS -> SettingRows.page(context, request, search).forEach(found::addSettings);
             case HOLDS -> holds(request, search).forEach(found::addHolds);
@@ -207,7 +208,7 @@ public final class Inspector {
         steadyUs = Math.max(steadyUs, cells.outageChangedUs(spec));
         long unsampledUs =
                 context.trace().usage(device).unchangedUs(context.loop().nowUs());
-        return Math.min(context.trace().countedUs(), Math.min(unsampledUs, context.steadyUs() - steadyUs));
+        return Math.min(context.trace().ageUs(), Math.min(unsampledUs, context.steadyUs() - steadyUs));
     }
 
     private String health(DeviceSpec device) {

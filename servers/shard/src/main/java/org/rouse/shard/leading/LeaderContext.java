@@ -76,7 +76,7 @@ public final class LeaderContext {
                 new BatteryAdmission(this::steadyUs, () -> state.plan().devices());
         this.leaderLag = new LeaderLag(this::steadyUs);
         this.suspendDetector = new SuspendDetector(this::steadyUs, loop::wallUs);
-        this.trace = new Trace(building, loop);
+        this.trace = new Trace(building, loop, state);
         this.agenda = new LeaderTasks(loop, this::mayStart);
         this.ticker = new Ticker(this);
         agenda.onEvent(ticker::stir);
@@ -90,6 +90,7 @@ public final class LeaderContext {
 
             @Override
             public void stagesChanged(TxnId txn) {
+                trace.stagesChanged(txn);
                 onStages.accept(txn);
             }
 

@@ -477,6 +477,7 @@ public final class Devices implements Cells.Listener {
 
     private void applied(DeviceSpec device, @Nullable PendingPart part, GatewayItem ack) {
         if (part != null) {
+            context.trace().acted(device.getName(), part.getNumber(), ack.getDeliveredAfterUs());
             if (part.hasTimed()) {
                 timedParts.acknowledged(device, part, ack.hasBegan() ? ack.getBegan() : null);
             }
@@ -505,7 +506,6 @@ public final class Devices implements Cells.Listener {
             if (context.plan().interlocks().names(device.getName())) {
                 context.wakeups().signal(device.getName());
             }
-            context.trace().acted(device.getName(), part.getNumber(), ack.getDeliveredAfterUs());
             if (part.hasTimed()) {
                 timedParts.review(part.getTimed().getTiming().getStage().getTxn());
             }

@@ -49,6 +49,7 @@ public final class ShardState {
     final RaisedAlarms alarms = new RaisedAlarms();
     final OpenConditions conditions = new OpenConditions();
     final Excursions excursions = new Excursions();
+    final DailyFigures figures = new DailyFigures();
     final PastOutages outages = new PastOutages();
     final ShelvedAlarms shelvedAlarms = new ShelvedAlarms();
     final OperatorNotes notes = new OperatorNotes();
@@ -150,6 +151,7 @@ public final class ShardState {
             case RENAME_NOTICE -> notes.note(fact.getRenameNotice());
             case FOLLOWED -> copies.follow(fact.getFollowed());
             case LAGGING -> lags.feed(fact.getLagging(), shardBags);
+            case TALLIED -> figures.note(fact.getTallied());
             case DIAGNOSED -> HealthFacts.diagnose(this, fact.getDiagnosed());
             case RAISED -> {
                 alarms.raise(fact.getRaised(), factVersion);
@@ -284,6 +286,10 @@ public final class ShardState {
 
     public OpenConditions conditions() {
         return conditions;
+    }
+
+    public DailyFigures figures() {
+        return figures;
     }
 
     public PastOutages outages() {

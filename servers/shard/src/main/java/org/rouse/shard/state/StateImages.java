@@ -56,6 +56,7 @@ public final class StateImages {
         image.addAllOutages(state.outages.all);
         image.addAllExcursions(state.excursions.all()).addAllShelvings(state.shelvedAlarms.all());
         state.unapplied.writeTo(image);
+        state.figures.writeTo(image);
         if (!state.highest.equals(Counters.getDefaultInstance())) {
             image.setHighest(state.highest);
         }
@@ -92,6 +93,7 @@ public final class StateImages {
         state.outages.all.addAll(image.getOutagesList());
         image.getShelvingsList().forEach(state.shelvedAlarms::follow);
         state.unapplied.readFrom(image);
+        state.figures.readFrom(image);
         state.highest = image.getHighest();
         image.getStagedList().forEach(state.staged::add);
         image.getParcelsList().forEach(state.parcels::add);

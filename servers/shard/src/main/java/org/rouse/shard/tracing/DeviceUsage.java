@@ -1,33 +1,24 @@
 package org.rouse.shard.tracing;
 
-import java.util.Arrays;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.rouse.shard.state.RunningTally;
 
 /**
  * What this leader has asked of one device, and heard from it. Every step of every part comes here, mostly to find it out of
  * the cache, so its lists are chained through their items, newest first, and not kept in collections.
  */
-public final class DeviceUsage {
+public final class DeviceUsage extends RunningTally {
     private static final int MOST_OPEN_PARTS = 64;
-    private static final int MOST_CAUSES = 16;
     private static final int MOST_RECENT_SAMPLES = 64;
     private static final int SAMPLES_BETWEEN_TRIMS = 4;
     private static final long SAMPLE_KEPT_US = 60_000_000;
     private static final long NEVER = Long.MIN_VALUE;
-    private static final String OTHERS = "other rules";
-    private static final String[] NO_CAUSES = {};
-    private static final long[] NO_COUNTS = {};
 
-    long parts;
     /** Its parts that may yet be told or acknowledged. */
     private Timeline.@Nullable Part open;
 
-    private long samples;
     private long changedUs = NEVER;
     private @Nullable SampleTimes recent;
-    private String[] causes = NO_CAUSES;
-    private long[] partsByCause = NO_COUNTS;
 
     /** Of the sample that made the tuple with this id, on the wall clock. */
     static final class SampleTimes {
@@ -49,27 +40,9 @@ public final class DeviceUsage {
         changedUs = nowUs;
     }
 
-    public long parts() {
-        return parts;
-    }
-
-    public long samples() {
-        return samples;
-    }
-
     /** How long ago a sample was last logged or an event expired. */
     public long unchangedUs(long nowUs) {
         return changedUs == NEVER ? Long.MAX_VALUE : nowUs - changedUs;
-    }
-
-    /** The cause of most of its parts, and their number. */
-    public Map.Entry<String, Long> busiest() {
-        Map.Entry<String, Long> busiest = Map.entry("", 0L);
-        for (int index = 0; index < causes.length; index++) {
-            busiest =
-                    partsByCause[index] > busiest.getValue() ? Map.entry(causes[index], partsByCause[index]) : busiest;
-        }
-        return busiest;
     }
 
     boolean hasOpenParts() {
@@ -109,7 +82,7 @@ public final class DeviceUsage {
     void sampled(SampleTimes newest) {
         newest.older = recent;
         recent = newest;
-        if (++samples % SAMPLES_BETWEEN_TRIMS == 0) {
+        if (samples++ % SAMPLES_BETWEEN_TRIMS == 0) {
             SampleTimes last = newest;
             for (int count = 1;
                     count < MOST_RECENT_SAMPLES
@@ -130,19 +103,5 @@ public final class DeviceUsage {
             sample = sample.older;
         }
         return sample;
-    }
-
-    void charge(String cause) {
-        int index = Arrays.asList(causes).indexOf(cause);
-        if (index >= 0) {
-            partsByCause[index]++;
-        } else if (causes.length >= MOST_CAUSES && !cause.equals(OTHERS)) {
-            charge(OTHERS);
-        } else {
-            causes = Arrays.copyOf(causes, causes.length + 1);
-            partsByCause = Arrays.copyOf(partsByCause, causes.length);
-            causes[causes.length - 1] = cause;
-            partsByCause[causes.length - 1] = 1;
-        }
     }
 }

@@ -26,6 +26,9 @@ public final class Timeline {
     /** Only their own leaders hear those devices confirm. */
     boolean callsOtherBuildings;
 
+    /** Its wait ends with its last stage, and not with these parts. */
+    boolean isStaged;
+
     int unfinished;
     long setOffUs;
     long doneUs;
@@ -141,13 +144,15 @@ public final class Timeline {
         return row.build();
     }
 
-    /** When its last device here acted, or else when it was decided. */
-    long lastActUs() {
-        long lastUs = decision == null ? 0 : decision.getProposedUs();
-        for (Part part : parts) {
-            lastUs = Math.max(lastUs, part.deliveredUs);
-        }
-        return lastUs;
+    FiringWait waitSoFar(Decision made) {
+        FiringWait wait = new FiringWait(made.getRule(), setOffUs, made.getProposedUs());
+        parts.forEach(wait::add);
+        return wait;
+    }
+
+    /** The commit whose stage this is. */
+    TxnId firstStage() {
+        return decision != null && decision.hasFollows() ? decision.getFollows().getTxn() : txn;
     }
 
     /** What it counts for against the number of parts that are kept. */

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
@@ -17,12 +18,17 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Verb;
 import org.rouse.messages.proto.WaitRow;
 import org.rouse.platform.Loop;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Settled;
+import org.rouse.shard.proto.Tallied;
 import org.rouse.shard.state.BagMap;
 import org.rouse.shard.state.BagNumbers;
+import org.rouse.shard.state.RunningTally;
+import org.rouse.shard.state.ShardState;
 
 /**
  * Notes each step of each device's part. It is on the path of every firing, so a step costs a look-up or two and a
- * reading of the clock, and nothing is formatted until somebody asks. It sets no timer and logs no fact.
+ * reading of the clock, and nothing is formatted until somebody asks. It sets no timer, and logs only its tallies.
  */
 public final class Trace {
     static final int MOST_PARTS = 8_192;
@@ -34,20 +40,27 @@ public final class Trace {
 
     private final String building;
     private final Loop loop;
+    private final ShardState state;
     private final long startedUs;
     private final Map<TxnId, Timeline> timelines = new LinkedHashMap<>();
     private final BagMap<DeviceUsage> usages = new BagMap<>();
     private final Map<String, Attempts> attempts = new HashMap<>();
     private final WaitHistograms waits = new WaitHistograms();
+    private final UnloggedTallies unlogged;
+    /** The commits that have stages still to run in this building. */
+    private final Map<TxnId, FiringWait> staged = new HashMap<>();
+
     private int parts;
 
     /** How a rule's firings have ended, and when the last did. */
     public record Attempts(long committed, long aborted, long decidedUs) {}
 
-    public Trace(String building, Loop loop) {
+    public Trace(String building, Loop loop, ShardState state) {
+        this.state = state;
         this.building = building;
         this.loop = loop;
         startedUs = loop.nowUs();
+        unlogged = new UnloggedTallies(startedUs);
     }
 
     public long ageUs() {
@@ -60,9 +73,10 @@ public final class Trace {
         if (usage.open(number) != null) {
             return;
         }
-        usage.parts++;
+        willCount(device, usage);
+        usage.count++;
         if (!txn.getHome().equals(building)) {
-            usage.charge("transactions of " + txn.getHome());
+            usage.charge("transactions of " + txn.getHome(), 1);
         }
         Timeline timeline = timeline(txn);
         if (timeline.parts.size() < MOST_PARTS_OF_ONE) {
@@ -106,12 +120,17 @@ public final class Trace {
         if (part != null) {
             part.actedUs = loop.wallUs();
             part.deliveredUs = part.toldUs == 0 ? part.actedUs : Math.min(part.actedUs, part.toldUs + deliveredAfterUs);
+            FiringWait wait = staged.isEmpty() ? null : staged.get(part.timeline.firstStage());
+            if (wait != null) {
+                wait.add(part);
+            }
             finish(part);
         }
     }
 
     public void sampled(String device, long tupleId, long takenWallUs) {
         DeviceUsage usage = usages.computeIfAbsent(device, any -> new DeviceUsage());
+        willCount(device, usage);
         usage.sampled(new DeviceUsage.SampleTimes(tupleId, takenWallUs, loop.wallUs()));
         usage.changed(loop.nowUs());
     }
@@ -142,12 +161,17 @@ public final class Trace {
             timeline.setOffUs = decision.hasRule() ? setOffUs(decision, sinceWallUs) : sinceWallUs;
             String cause = payer(decision);
             for (Timeline.Part part : timeline.parts) {
-                part.usage.charge(cause);
+                willCount(part.device, part.usage);
+                part.usage.charge(cause, 1);
+            }
+            if (committed && !decision.hasFollows() && hasStagesLeft(decision.getTxn())) {
+                timeline.isStaged = true;
+                staged.put(decision.getTxn(), timeline.waitSoFar(decision));
             }
             endIfConfirmed(timeline);
             forgetOldest();
         } else if (committed && decision.hasRule()) {
-            waits.done(loop.wallUs(), Math.max(0, decision.getProposedUs() - sinceWallUs));
+            done(new FiringWait(decision.getRule(), sinceWallUs, decision.getProposedUs()));
         }
     }
 
@@ -158,6 +182,53 @@ public final class Trace {
             if (decision.hasRule()) {
                 waits.aborted(loop.wallUs());
             }
+        } else if (decision.hasFollows()) {
+            FiringWait wait = staged.get(decision.getFollows().getTxn());
+            if (wait != null) {
+                wait.lastActUs = Math.max(wait.lastActUs, decision.getProposedUs());
+            }
+        }
+    }
+
+    /** A commit of which some part was never applied has waited until that was given up. */
+    public void stagesChanged(TxnId txn) {
+        FiringWait wait = staged.get(txn);
+        if (wait != null && !hasStagesLeft(txn)) {
+            staged.remove(txn);
+            Settled unapplied = state.unapplied().of(txn);
+            if (unapplied.getDroppedCount() + unapplied.getSupersededCount() > 0) {
+                wait.lastActUs = loop.wallUs();
+            }
+            done(wait);
+        }
+    }
+
+    /** Hands the log a few tallies, if they are due, and says whether more are. */
+    public boolean logTallies(Consumer<Fact.Builder> log) {
+        Tallied.Builder some = unlogged.take(loop.nowUs());
+        if (some != null) {
+            log.accept(Fact.newBuilder().setTallied(some));
+        }
+        return unlogged.isHandingOver();
+    }
+
+    /** The time that {@link #spending} and {@link #addWaits} cover. */
+    public long talliedUs() {
+        return state.figures().countedUs() + loop.nowUs() - unlogged.sinceUs;
+    }
+
+    public RunningTally spending(String device) {
+        RunningTally sum = new RunningTally();
+        state.figures().addDevice(device, sum);
+        sum.add(usage(device).tally().build());
+        return sum;
+    }
+
+    public void addWaits(String rule, RunningTally sum) {
+        state.figures().addRule(rule, sum);
+        RunningTally recent = unlogged.rules.get(rule);
+        if (recent != null) {
+            sum.add(recent.tally().build());
         }
     }
 
@@ -193,8 +264,27 @@ public final class Trace {
         return attempts.getOrDefault(rule, new Attempts(0, 0, 0));
     }
 
-    public long countedUs() {
-        return loop.nowUs() - startedUs;
+    private boolean hasStagesLeft(TxnId txn) {
+        return state.staged().transactions().contains(txn);
+    }
+
+    private void willCount(String device, DeviceUsage usage) {
+        if (usage.count + usage.samples == 0) {
+            unlogged.devices.put(device, usage);
+        }
+    }
+
+    private void done(FiringWait wait) {
+        waits.done(loop.wallUs(), wait.waitUs());
+        if (!wait.rule.isEmpty()) {
+            RunningTally tally = unlogged.rules.computeIfAbsent(wait.rule, any -> new RunningTally());
+            tally.count++;
+            tally.waitedUs += wait.waitUs();
+            tally.worstUs = Math.max(tally.worstUs, wait.waitUs());
+            if (wait.slowestUs > 0) {
+                tally.charge(wait.slowest, wait.slowestUs);
+            }
+        }
     }
 
     /** The stages after {@code then} are charged to whatever started the first, if that is known here. */
@@ -246,8 +336,8 @@ public final class Trace {
         }
         timeline.doneUs = timeline.parts.isEmpty() || timeline.callsOtherBuildings ? 0 : loop.wallUs();
         // A later stage is not a firing of its own.
-        if (decision != null && !decision.hasFollows()) {
-            waits.done(loop.wallUs(), Math.max(0, timeline.lastActUs() - timeline.setOffUs));
+        if (decision != null && !decision.hasFollows() && !timeline.isStaged) {
+            done(timeline.waitSoFar(decision));
         }
     }
 

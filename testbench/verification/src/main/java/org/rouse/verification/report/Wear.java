@@ -35,9 +35,9 @@ final class Wear {
         double extraUc = totals.stream().mapToDouble(Energy::extraUc).sum();
         double unavoidableUc =
                 totals.stream().mapToDouble(Energy::unavoidableUc).sum();
-        // The meters start at time 0, so what was committed before it cost them nothing.
+        // The meters start at time 0, so what was committed before it cost them nothing. A later stage is no firing.
         long commits = history.commits().stream()
-                .filter(commit -> commit.decidedUs() >= 0)
+                .filter(commit -> commit.decidedUs() >= 0 && commit.attempt().follows() == null)
                 .count();
         json.put("extra_uc_a_firing", rounded(extraUc / commits));
         json.put("unavoidable_uc_a_firing", rounded(unavoidableUc / commits));

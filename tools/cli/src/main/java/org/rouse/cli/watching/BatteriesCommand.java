@@ -85,8 +85,7 @@ public final class BatteriesCommand implements Callable<Integer> {
                                         .map(BatteriesCommand::cells)
                                         .toList())
                         : rows + "\n\n" + worst.rows().size() + " of " + Terminal.count(worst.total(), "device")
-                                + ". The drain is an estimate from the parts and samples that each leader\nhas counted since it"
-                                + " took over, not the device's own count. Only \"low\" comes from the device.\nA due date needs the label battery_fitted in devices.csv.");
+                                + ". The drain is an estimate from the parts and samples of the last\nday or two, not the device's own count. Only \"low\" comes from the device.\nA due date needs the label battery_fitted in devices.csv.");
         return ListPages.exitCode(worst, output);
     }
 
