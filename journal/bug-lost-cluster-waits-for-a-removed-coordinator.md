@@ -10,6 +10,6 @@
 another founder differs. An option that names the founders was passed over: the file already declares who exists.
 
 **Cost.** Empty nodes whose files all leave out every living coordinator now found a second cluster, as coordinator-1 to -3 always could.
-Its identity differs, so the two count each other as down.
+Its identity differs, so the two count each other as down. [That was mended](bug-differing-files-found-a-second-cluster.md).
 
 **Test.** The case of this name, `FoundersTest` and `FirstStartTest`.

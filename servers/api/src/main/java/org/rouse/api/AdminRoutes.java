@@ -218,6 +218,11 @@ final class AdminRoutes {
         confirm(call, coordinator.vouchFor(Spelling.composed(call.path("name")), by.name()));
     }
 
+    void allowFounding(Call call, TokenGrant by) {
+        coordinator.allowFounding(by.name());
+        call.reply(200, json -> json.writeStringField("name", coordinator.name()));
+    }
+
     void setReplicas(Call call, TokenGrant by) {
         int replicas = (int) RequestFields.positive("count", call.path("count"), Integer.MAX_VALUE);
         call.await(

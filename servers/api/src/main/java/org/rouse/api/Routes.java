@@ -216,6 +216,8 @@ final class Routes {
                 .handler(forRole(ADMIN, (call, token) -> admin.apply(call).removeCoordinator(call, token)));
         router.put("/v1/vouched/:name")
                 .handler(forRole(ADMIN, (call, token) -> admin.apply(call).vouch(call, token)));
+        router.put("/v1/founding")
+                .handler(forRole(ADMIN, (call, token) -> admin.apply(call).allowFounding(call, token)));
         router.put("/v1/replicas/:count")
                 .handler(forRole(ADMIN, (call, token) -> admin.apply(call).setReplicas(call, token)));
         router.get("/metrics").handler(forRole(VIEWER, (call, token) -> health.metrics(call)));

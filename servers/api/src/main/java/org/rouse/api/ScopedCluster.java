@@ -268,6 +268,11 @@ record ScopedCluster(Coordinator whole, TokenGrant grant, Call call) implements 
     }
 
     @Override
+    public void allowFounding(String by) {
+        throw denied();
+    }
+
+    @Override
     public CompletableFuture<Void> setReplicas(int replicas, String by) {
         throw denied();
     }

@@ -756,6 +756,13 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/founding:
+    put:
+      operationId: allowFounding
+      summary: Let empty coordinators found a cluster though their file lacks one of the lowest numbers. A coordinator that has a cluster ignores it. Needs the role admin.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/replicas/{count}:
     parameters:
       - {name: count, in: path, required: true, example: 5, description: 3 or 5., schema: {type: integer}}

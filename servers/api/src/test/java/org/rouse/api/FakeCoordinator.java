@@ -221,6 +221,9 @@ final class FakeCoordinator implements Coordinator {
     }
 
     @Override
+    public void allowFounding(String by) {}
+
+    @Override
     public CompletableFuture<Void> vouchFor(String building, String by) {
         return CompletableFuture.allOf();
     }

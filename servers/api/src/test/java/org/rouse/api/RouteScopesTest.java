@@ -95,6 +95,7 @@ class RouteScopesTest extends ApiFixture {
             PUT /v1/coordinators/:name whole
             DELETE /v1/coordinators/:name whole
             PUT /v1/vouched/:name whole
+            PUT /v1/founding whole
             PUT /v1/replicas/:count whole
             """;
 

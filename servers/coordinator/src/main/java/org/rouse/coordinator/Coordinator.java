@@ -185,6 +185,9 @@ public interface Coordinator {
     /** An operator's word that this node's disk is fit to serve a building that it holds alone. It completes once that is in the audit. */
     CompletableFuture<Void> vouchFor(String building, String by);
 
+    /** An operator's word that the coordinators which the cluster file lacks hold no cluster. A node that has one ignores it. */
+    void allowFounding(String by);
+
     /** Gives away every leadership of this node, and takes no more. It completes when none is left. */
     CompletableFuture<Void> handOver();
 }

@@ -511,6 +511,11 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
+    public void allowFounding(String by) {
+        OperatorsWord.allowFounding(hostedGroups, by);
+    }
+
+    @Override
     public CompletableFuture<Void> handOver() {
         CompletableFuture<Void> done = new CompletableFuture<>();
         hostedGroups.beginStopping();

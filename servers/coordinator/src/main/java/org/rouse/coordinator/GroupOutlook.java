@@ -1,9 +1,12 @@
 package org.rouse.coordinator;
 
+import static java.util.function.Predicate.not;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.peers.PeerSurvey;
 import org.rouse.coordinator.peers.Testimony;
@@ -44,18 +47,25 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
         String tooFew =
                 againstActingUnheard(census, new Witnesses(node, census).listedFor(""), 2, "founding a cluster");
         String other = againstOtherFounders(census, placement.getFoundersList());
-        return !other.isEmpty() ? other : tooFew.isEmpty() ? againstOverlookingALoneNode(census) : tooFew;
+        return Stream.of(other, tooFew, againstOverlookingALoneNode(census), againstOverlookingTheUnlisted(census))
+                .filter(doubt -> !doubt.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+
+    private static List<String> numbersFromOne(int count) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(number -> "coordinator-" + number)
+                .toList();
     }
 
     /** Nodes whose files differ could otherwise found two clusters. Release 0.4.1 always goes by the numbers from one. */
     private static String againstOtherFounders(PeerSurvey census, List<String> founders) {
-        List<String> fromOne = IntStream.rangeClosed(1, founders.size())
-                .mapToObj(number -> "coordinator-" + number)
-                .toList();
         for (String founder : founders) {
             Heartbeat beat = census.kin().get(founder);
-            List<String> theirs =
-                    beat == null ? founders : beat.getFoundersCount() > 0 ? beat.getFoundersList() : fromOne;
+            List<String> theirs = beat == null
+                    ? founders
+                    : beat.getFoundersCount() > 0 ? beat.getFoundersList() : numbersFromOne(founders.size());
             if (!theirs.equals(founders)) {
                 return founder + " would found the cluster with " + String.join(", ", theirs) + ", and this node with "
                         + String.join(", ", founders)
@@ -63,6 +73,31 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
             }
         }
         return "";
+    }
+
+    /** Credentials are numbered from one. A low number that the file lacks may be gone, or may hold the cluster: only an operator knows. */
+    private String againstOverlookingTheUnlisted(PeerSurvey census) {
+        List<String> founders = group.placement().getFoundersList();
+        List<String> first = numbersFromOne(founders.size());
+        List<String> all =
+                Stream.concat(first.stream(), node.listed().stream()).distinct().toList();
+        boolean told = node.testimony().hasAnOperatorsWord(Directories.CATALOG)
+                || census.kin().values().stream()
+                        .anyMatch(beat ->
+                                beat.getToldToFound() && beat.getFoundersList().equals(founders));
+        return told
+                        || (againstActingUnheard(census, first, 2, "founding").isEmpty()
+                                && againstActingUnheard(census, all, 2, "founding")
+                                        .isEmpty())
+                ? ""
+                : "the cluster file lacks "
+                        + String.join(
+                                ", ",
+                                first.stream()
+                                        .filter(not(node.listed()::contains))
+                                        .toList())
+                        + ", which may belong to a cluster that still exists. If one does, give this node its whole"
+                        + " cluster file. If none does, run rouse restore, or rouse member found for an empty cluster";
     }
 
     /** However many newcomers agree that they have no cluster, the first may have been one by itself. */

@@ -367,6 +367,11 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
     }
 
     @Override
+    public boolean wasToldToFound() {
+        return testimony().hasAnOperatorsWord(Directories.CATALOG);
+    }
+
+    @Override
     public List<Lead> leads() {
         List<Lead> leads = new ArrayList<>();
         for (Group group : groups) {

@@ -9,9 +9,12 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Vouched;
 import org.rouse.rules.Names;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An operator's word for the disk of a site's only coordinator. It holds until that node stops, and goes into the building's audit. */
 final class OperatorsWord {
+    private static final Logger LOG = LoggerFactory.getLogger(OperatorsWord.class);
     private static final long ASK_AGAIN_US = 1_000_000;
 
     private final HostedGroups node;
@@ -27,6 +30,15 @@ final class OperatorsWord {
         OperatorsWord given = new OperatorsWord(node, building);
         node.loop().execute(() -> given.take(word));
         return given.done;
+    }
+
+    /** There is no audit yet, so this word goes to the node's log. */
+    static void allowFounding(HostedGroups node, String by) {
+        if (node.directory().getVersion() == 0) {
+            LOG.info("{} has the word of {} that no cluster exists", node.self(), by);
+            node.testimony().noteAnOperatorsWord(Directories.CATALOG);
+            node.peers().announce();
+        }
     }
 
     private void take(Vouched word) {

@@ -3,6 +3,7 @@ package org.rouse.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,9 +96,50 @@ class FirstStartTest {
 
         site.kill(2);
         site.start(2);
+        site.cluster.node(2).allowFounding("ann");
         site.waitS(5);
         site.apply(4, Sites.of(2, ""));
         site.commit(4, "b2", "first");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1 2 5", "3, 2 4 5", "3, 4 5 6", "3, 1 2 4 5", "3, 1 2 4 5 6 7", "5, 1 2 5 6 7", "5, 3 4 5 6 7"})
+    void emptyNodesWhoseFileLacksTheFirstNumbersFoundNothingUntilAnOperatorSaysSo(int replicas, String file) {
+        int[] listed = Stream.of(file.split(" ")).mapToInt(Integer::parseInt).toArray();
+        int last = listed[listed.length - 1];
+        TestOperator site = new TestOperator(replicas, replicas, 1);
+        site.wipe(IntStream.rangeClosed(1, replicas).toArray());
+        site.cluster.listOnly(listed);
+        site.start(listed);
+        site.waitS(60);
+        assertThat(site.cluster.status(listed[0]).catalogLeader()).isNull();
+
+        site.cluster.node(last).allowFounding("ann");
+        site.waitS(5);
+
+        site.apply(listed[0], Sites.of(2, ""));
+        site.commit(listed[0], "b2", "first");
+    }
+
+    @Test
+    void anEmptiedMemberAndNewcomersFoundNoSecondClusterWhileTheRestAreDown() {
+        TestOperator site = new TestOperator(3, 3, 1);
+        site.commit(1, "b1", "kept");
+        site.add(1, 4);
+        site.remove(2, 1);
+        site.waitS(10);
+        site.kill(3, 4);
+        site.wipe(1, 2);
+        site.cluster.listOnly(1, 2, 5);
+        site.start(1, 2, 5);
+        site.waitS(60);
+        assertThat(site.cluster.status(2).catalogLeader()).isNull();
+
+        site.cluster.listOnly(2, 3, 4);
+        site.start(3, 4);
+        site.waitS(30);
+
+        assertThat(site.notes(2, "b1")).isOne();
     }
 
     @Test

@@ -481,6 +481,11 @@ public final class RouseClient {
         callPatiently("PUT", "/v1/vouched/" + encode(building), Map.of(), Object.class);
     }
 
+    /** Lets empty coordinators found a cluster though their file lacks one of the lowest numbers. Others ignore it. */
+    public void allowFounding() {
+        callPatiently("PUT", "/v1/founding", Map.of(), Object.class);
+    }
+
     public void removeCoordinator(String name) {
         change("DELETE", "/v1/coordinators/" + encode(name), Map.of(), Object.class);
     }

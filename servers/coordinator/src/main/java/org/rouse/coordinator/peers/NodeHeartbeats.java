@@ -102,6 +102,9 @@ public final class NodeHeartbeats {
 
         boolean isStopping();
 
+        /** Whether an operator has said that no cluster exists. */
+        boolean wasToldToFound();
+
         List<Lead> leads();
 
         List<String> hung();
@@ -358,7 +361,7 @@ public final class NodeHeartbeats {
         describeDisk(own);
         partners.stream().filter(transport::isRelayed).forEach(own::addRelayed);
         if (directory.getVersion() == 0) {
-            own.addAllFounders(directory.getCatalog().getFoundersList());
+            own.addAllFounders(directory.getCatalog().getFoundersList()).setToldToFound(node.wasToldToFound());
         }
         own.setWallS(loop.wallUs() / 1_000_000);
         transport.setAllStarved(fitness.areAllStarved(loop.nowUs()));

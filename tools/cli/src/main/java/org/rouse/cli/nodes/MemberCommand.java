@@ -37,6 +37,15 @@ public final class MemberCommand {
         return Exit.FINE;
     }
 
+    @Command(
+            description = "Let empty coordinators found a cluster though their file lacks one of the lowest numbers.",
+            footer = "%nIf coordinators that the file lacks still hold a cluster, there will then be two.")
+    int found(@Mixin ClusterOptions cluster, @Mixin WhyOption why, @Mixin Terminal output) throws IOException {
+        why.client(cluster).allowFounding();
+        output.result(Map.of(), () -> "If the coordinators have no cluster, they now found one; see 'rouse status'.");
+        return Exit.FINE;
+    }
+
     @Command(description = "Give every shard this many replicas, while it goes on serving.")
     int replicas(
             @Parameters(paramLabel = "N", description = "5 or 3.") int replicas,

@@ -1,6 +1,7 @@
 package org.rouse.cli.recovery;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Maintenance;
 import org.rouse.client.Paused;
+import org.rouse.client.RejectedException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,6 +54,7 @@ public final class RestoreCommand implements Callable<Integer> {
         if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
             throw Exit.badInput(file + " is not a file that this user can read");
         }
+        allowFounding();
         if (!why.client(cluster).versions().isEmpty() && !yes) {
             throw Exit.badInput("the cluster has a site. A restore replaces it and every bag, and stops all rules,"
                     + " safety rules too, until 'rouse resume'; add --yes to go ahead");
@@ -68,5 +71,16 @@ public final class RestoreCommand implements Callable<Integer> {
         output.progress("Restored and paused " + Terminal.count(paused.size(), "building") + ".");
         Comparisons.show(Comparisons.await(maintenance, null, true, output), output);
         return Exit.FINE;
+    }
+
+    /** A restore to empty coordinators is the operator's word that their cluster is lost. Release 0.4.1 takes no such word. */
+    private void allowFounding() throws IOException {
+        try {
+            why.client(cluster).allowFounding();
+        } catch (RejectedException refusal) {
+            if (refusal.status() != HttpURLConnection.HTTP_NOT_FOUND) {
+                throw refusal;
+            }
+        }
     }
 }
