@@ -56,7 +56,7 @@ public final class Threads implements AutoCloseable {
         return loop(name, ThreadLoop.SHORT_NAP);
     }
 
-    Loop loop(String name, Duration nap) {
+    public Loop loop(String name, Duration nap) {
         return adopt(ThreadLoop.start(name, nap));
     }
 
@@ -79,7 +79,7 @@ public final class Threads implements AutoCloseable {
         return bind(new InetSocketAddress(own, 0), loop);
     }
 
-    Network network(Loop loop, int handshakeThreads) {
+    public Network network(Loop loop, int handshakeThreads) {
         Network network = new Network(Objects.requireNonNull(threadsByLoop.get(loop)), handshakeThreads);
         closers.add(network::close);
         return network;

@@ -32,6 +32,7 @@ public final class TestBenchMain {
         commands.put("soak", SoakCommand.class);
         commands.put("fault-search", FaultSearchCommand.class);
         commands.put("shard-bench", ShardBenchCommand.class);
+        commands.put("cell-bench", CellBenchCommand.class);
         commands.put("verify", VerifyCommand.class);
         return new Main.Menu(commands, TestBenchMain::asExit);
     }

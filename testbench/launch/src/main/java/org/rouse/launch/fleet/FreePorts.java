@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * Loopback ports that nothing uses. They lie outside those that the system gives to outgoing connections, so a worker
  * finds its port still free when it starts, and a killed coordinator when it comes back.
  */
-final class FreePorts implements IntSupplier {
+public final class FreePorts implements IntSupplier {
     private static final Path OUTGOING_ON_LINUX = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
     private static final String OUTGOING_ELSEWHERE = "32768 65535";
     /** Above the ports of common services, and those that browsers refuse. */
@@ -30,7 +30,7 @@ final class FreePorts implements IntSupplier {
     private final int start;
     private int tried;
 
-    FreePorts() throws IOException {
+    public FreePorts() throws IOException {
         this(
                 Files.exists(OUTGOING_ON_LINUX)
                         ? Files.readAllLines(OUTGOING_ON_LINUX).get(0)

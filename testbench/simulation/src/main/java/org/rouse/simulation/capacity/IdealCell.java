@@ -3,6 +3,7 @@ package org.rouse.simulation.capacity;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,14 +35,15 @@ import org.rouse.tuples.Value;
  * Plays a cell behind a gateway's real {@link Session}. Its devices lose nothing and always say ok. They take about as long as
  * on the radio, and each answers at a time of its own.
  */
-final class IdealCell implements Session.Served, Transport {
+public final class IdealCell implements Session.Served {
     private static final long SOONEST_ANSWER_US = 20_000;
     private static final long LATEST_ANSWER_US = 50_000;
+    private static final long JOIN_AGAIN_US = 5_000_000;
 
     private final String cell;
     private final Loop loop;
     private final RandomGenerator random;
-    private final Consumer<byte[]> shard;
+    private final Consumer<String> committed;
     private final Session session;
     private final Map<String, Unit> byName = new HashMap<>();
     private final Map<Integer, Unit> byAddress = new HashMap<>();
@@ -53,6 +55,7 @@ final class IdealCell implements Session.Served, Transport {
         long samples;
         long logged;
         long highestNumber;
+        final ArrayDeque<GatewayItem.Builder> unlogged = new ArrayDeque<>(1);
         final Set<Long> tentative = new HashSet<>(0);
 
         Unit(DeviceSpec spec) {
@@ -60,17 +63,22 @@ final class IdealCell implements Session.Served, Transport {
         }
     }
 
-    IdealCell(String cell, String building, Loop loop, RandomGenerator random, Consumer<byte[]> shard) {
-        this.cell = cell;
+    /** The cell has the name of its transport. {@code committed} is given each device that a commit reaches. */
+    public IdealCell(
+            String building, Loop loop, RandomGenerator random, Transport transport, Consumer<String> committed) {
+        cell = transport.self();
         this.loop = loop;
         this.random = random;
-        this.shard = shard;
-        session = new Session(building, this, Session.Wired.NONE, loop, this, HighWaterMarks.inMemory(loop));
-        answer(() -> session.setMembers(List.of(LoneShard.NODE)));
+        this.committed = committed;
+        session = new Session(building, this, Session.Wired.NONE, loop, transport, HighWaterMarks.inMemory(loop));
+    }
+
+    public void setMembers(List<String> members) {
+        answer(() -> session.setMembers(members));
     }
 
     /** A {@code voting} device sends its vote along, as one does whose sample may set a rule off. Like firmware, it cannot while its last report is unanswered. */
-    void report(String device, String point, Value value, boolean voting) {
+    public void report(String device, String point, Value value, boolean voting) {
         Unit unit = requireNonNull(byName.get(device), device);
         GatewayItem.Builder sample = GatewayItem.newBuilder()
                 .setSample(Sample.newBuilder()
@@ -78,6 +86,7 @@ final class IdealCell implements Session.Served, Transport {
                         .setPoint(Plan.pointIndex(unit.spec, Value.of(point)))
                         .setValue(Protos.data(value))
                         .setAgeMs(10));
+        unit.unlogged.add(sample);
         if (voting && unit.logged == unit.samples - 1) {
             Offer.Builder offer = Offer.newBuilder().setNumber(++unit.highestNumber);
             say(
@@ -90,8 +99,8 @@ final class IdealCell implements Session.Served, Transport {
         }
     }
 
-    void receive(ToGateway message) {
-        session.receive(LoneShard.NODE, message);
+    public void receive(String from, ToGateway message) {
+        session.receive(from, message);
     }
 
     @Override
@@ -129,22 +138,24 @@ final class IdealCell implements Session.Served, Transport {
     public void lost(Session own) {}
 
     @Override
-    public String self() {
-        return cell;
-    }
-
-    @Override
-    public void send(String node, String mailbox, byte[] message) {
-        shard.accept(message);
-    }
-
-    @Override
-    public void listen(String mailbox, Loop own, Receiver receiver) {}
-
-    @Override
     public void opened(Session own, Roster roster) {
         epoch = roster.getEpoch();
         roster.getMembersList().forEach(this::enrol);
+        for (Unit unit : byName.values()) {
+            unit.tentative.clear();
+            unit.unlogged.forEach(sample -> say(unit, sample));
+        }
+        join();
+    }
+
+    /** A busy leader drops joins. */
+    private void join() {
+        List<Unit> unwelcome =
+                byName.values().stream().filter(unit -> unit.incarnation == 0).toList();
+        unwelcome.forEach(unit -> say(unit, GatewayItem.newBuilder().setJoin(1)));
+        if (!unwelcome.isEmpty()) {
+            loop.after(JOIN_AGAIN_US, this::join);
+        }
     }
 
     @Override
@@ -159,7 +170,9 @@ final class IdealCell implements Session.Served, Transport {
                 answer(() -> say(unit, vote(unit, item.getPrepare())));
             } else if (item.hasLogged()) {
                 unit.logged = item.getLogged();
+                unit.unlogged.removeIf(sample -> sample.getSample().getNumber() <= unit.logged);
             } else if (item.hasCommit()) {
+                committed.accept(unit.spec.getName());
                 answer(() -> say(
                         unit,
                         GatewayItem.newBuilder().setApplied(item.getCommit().getNumber())));
@@ -186,7 +199,6 @@ final class IdealCell implements Session.Served, Transport {
             Unit unit = new Unit(member.getSpec());
             byName.put(unit.spec.getName(), unit);
             byAddress.put(unit.spec.getAddress(), unit);
-            say(unit, GatewayItem.newBuilder().setJoin(1));
         }
     }
 

@@ -12,6 +12,8 @@ import org.rouse.coordinator.plans.Compression;
 import org.rouse.coordinator.plans.PlanCompiler;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.ToGateway;
+import org.rouse.platform.Loop;
+import org.rouse.platform.Transport;
 import org.rouse.platform.VirtualClock;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.Stimulus;
@@ -55,8 +57,9 @@ public final class ShardBench {
         SplittableRandom random = new SplittableRandom(scenario.settings().seed());
         plan.getCellsList().forEach(cell -> {
             String name = cell.getGateway();
-            gateways.put(
-                    name, new IdealCell(name, plan.getBuilding(), clock, random, message -> shard.hear(name, message)));
+            IdealCell ideal = new IdealCell(plan.getBuilding(), clock, random, new Uplink(name, shard), device -> {});
+            ideal.setMembers(List.of(LoneShard.NODE));
+            gateways.put(name, ideal);
         });
     }
 
@@ -112,7 +115,17 @@ public final class ShardBench {
     /** What a gateway is told as another cell's backup is of no use here. */
     private void deliver(String node, ToGateway message) {
         if (node.equals(message.getCell())) {
-            requireNonNull(gateways.get(node)).receive(message);
+            requireNonNull(gateways.get(node)).receive(LoneShard.NODE, message);
         }
+    }
+
+    private record Uplink(String self, LoneShard shard) implements Transport {
+        @Override
+        public void send(String node, String mailbox, byte[] message) {
+            shard.hear(self, message);
+        }
+
+        @Override
+        public void listen(String mailbox, Loop loop, Receiver receiver) {}
     }
 }
