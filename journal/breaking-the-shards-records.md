@@ -10,7 +10,7 @@ An independent test of the judge of commands, withheld parts, the rules' records
 | [A withheld put claims to end a hold](bug-withheld-put-claims-to-end-a-hold.md) | Mended |
 | [A cut-off leader of the catalog denies a token](bug-cut-off-catalog-leader-denies-a-token.md) | Mended |
 | [A renamed rule misses an event that it took](bug-renamed-rule-misses-an-event-that-it-took.md) | Mended |
-| [An event of a withheld part is taken twice](bug-withheld-part-gives-its-event-back.md) | Open |
+| [An event of a withheld part is taken twice](bug-withheld-part-gives-its-event-back.md) | Mended |
 | [A renamed rule that takes raises `missed` and fires](bug-renamed-taker-raises-missed.md) | Open |
 
 ## The independent check

@@ -34,19 +34,20 @@ Whichever decides, the other is then `a` in the runs above.
 |---|---|
 | The exempt rule waits for the home. | A leak would run for as long as a line is down. |
 | Order the start first, by `a`'s log, and call the exempt commit the breach. | The history would be legal, and the plant no safer: the pump still starts dead-headed. Only the check would have changed. |
-| Let the interlock's building decide. | A commit can name interlocks in two buildings. |
+| Make the interlock's building the home. | A key has its answer at its home. If interlocks chose that, a retry after an edit of the site would run twice. A rule would move to another building, or site, when someone added an exemption. |
+| Let the interlock's building decide for the home. | That is a second commit protocol, in which the home is the one in doubt, with its keys, marks and locks. Commits with exposed commands in two buildings would still need withholding, so no code would go. |
 | Make every such command a later stage. | It changes the order and the wait of all such commits for a rare race, and leaves the same half behind. |
 | Keep the device locked until it is safe. | No later command, not even a stop, passes a lock. |
 | **Withhold the part.** | Chosen. Nothing moves toward danger, and a person is called. |
 
 **Mended.** A promise with a command that an exempt rule could make unsafe is logged as `exposed`. The entry of an exempt commit marks those that it has made unsafe as `overtaken`.
-When such a branch commits, it is judged once more. Each part that is still unsafe is named in `Resolved`, changes no bag, and is released at its device.
-It shows as `dropped`, and holds up later stages until its alarm is acknowledged. A follow-up's part stays owed instead, and goes ahead once it is safe.
+When such a branch commits, it is judged once more. Each part that is still unsafe is named in `Resolved`, and is released at its device.
+At first it was then dropped, which left the commit half applied for good. Now [it stays owed](bug-withheld-part-gives-its-event-back.md), and goes ahead once it is safe.
 
 Two things had to follow. A participant used to tell its devices of a commit before its own log had it. A next leader could then have withheld a part that was already applied,
 so an exposed branch waits for its log, which costs it one append. So does a branch that needed its exemption ([why](bug-next-leader-forgets-an-exempt-command.md)). And nothing is prepared on top of an exposed branch, since it could rest on a command that is never given.
 
-**Limit.** The rest of the commit stands. The promises page says so.
+**Limit.** The rest of the commit goes ahead meanwhile. The promises page says so.
 
 **Tests.** `OvertakenByExemptTest`. The record has a line for each withheld part. The checks then demand that its device did not act, and `WithheldParts` demands the exempt commit and the alarm.
 A seeded case varies the command, the stages, the leak's time, the delay and a failover. Its first 150 seeds withheld 76 parts, and every check held. `soak --plant` meets the race too seldom to test it.

@@ -18,7 +18,6 @@ import org.rouse.replication.MachineImage;
 import org.rouse.shard.clients.RecentDecisions;
 import org.rouse.shard.leading.StaleVotes;
 import org.rouse.shard.proto.Decided;
-import org.rouse.shard.proto.Dropped;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.LogEntry;
 import org.rouse.shard.proto.SnapshotHeader;
@@ -122,8 +121,8 @@ final class CommittedState implements ShardState.Listener {
             if (fact.hasStaleVote()) {
                 note(fact.getStaleVote());
             }
-            for (Dropped part : fact.getResolved().getWithheldList()) {
-                host.withheld(fact.getResolved().getTxn(), part.getDevice());
+            for (String device : fact.getResolved().getWithheldList()) {
+                host.withheld(fact.getResolved().getTxn(), device);
             }
             if (fact.getNumbered().hasTxn()) {
                 host.numbered(fact.getNumbered().getTxn(), fact.getNumbered().getPartsList());

@@ -61,7 +61,7 @@ class ExposedPromiseTest {
         assertThat(TestCampus.decision(start).getOutcome()).isEqualTo(Outcome.COMMITTED);
         assertThat(campus.tuples("a/fan")).containsExactly("(\"v\", 0)");
         assertThat(campus.gateway("a").told).contains("release a/fan").doesNotContain("commit a/fan");
-        assertThat(campus.alarms("a")).contains("dropped a/fan");
+        assertThat(campus.alarms("a")).contains("withheld a/fan");
         assertThat(TestCampus.decision(reader).getOutcome()).isEqualTo(Outcome.ABORTED);
     }
 
@@ -110,7 +110,7 @@ class ExposedPromiseTest {
         campus.gateway("b").mute.clear();
         campus.pass(10_000);
 
-        assertThat(campus.alarms("a")).contains("dropped a/fan").doesNotContain("hold-ended a/fan");
+        assertThat(campus.alarms("a")).contains("withheld a/fan").doesNotContain("hold-ended a/fan");
     }
 
     @Test

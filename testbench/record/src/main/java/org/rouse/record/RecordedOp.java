@@ -21,7 +21,7 @@ public record RecordedOp(
         long number,
         @Nullable Claim claim,
         int stage) {
-    /** The stage of a put for another site that stands above any {@code then}. It is only promised too, but waits for nothing. */
+    /** The stage of a put for another site, or of a withheld command, that stands above any {@code then}. It is only promised too, but waits for nothing. */
     public static final int TO_OTHER_SITE = 100;
 
     public RecordedOp(Verb verb, String bag, @Nullable Tuple tuple, long id, @Nullable String pattern, long number) {

@@ -45,6 +45,7 @@ final class TestNames {
             "hold-ended",
             "dropped",
             "exempted",
+            "withheld",
             "latched",
             "apart",
             "battery");

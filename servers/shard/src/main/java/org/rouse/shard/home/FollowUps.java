@@ -179,7 +179,7 @@ public final class FollowUps {
                 ? home.deliveries.openStage(txn)
                 : Math.min(course.opened, context.state().staged().firstUnfinished(txn));
         Tries tries = course.tries.computeIfAbsent(open, any -> new Tries());
-        if (open == 0 || tries.notBeforeUs > context.steadyUs()) {
+        if ((open == 0 && isHome) || tries.notBeforeUs > context.steadyUs()) {
             return;
         }
         List<StagedPart> parts = new ArrayList<>(context.state().staged().waitingIn(txn, open));

@@ -196,7 +196,9 @@ final class Admission {
                 }
             }
             for (BagClaim claim : claims.on(bag)) {
-                if ((!claim.sealed || claim.crowdedOut || (claim.defers && claim.branch.end == null))
+                if ((!claim.sealed
+                                || claim.crowdedOut
+                                || ((claim.defers || claim.leavesCommandsOut()) && claim.branch.end == null))
                         && claim.branch != branch) {
                     obstacles.add(claim.branch);
                 }

@@ -9,12 +9,20 @@ import org.rouse.rules.Names;
 import org.rouse.rules.matching.DeadEnd;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.state.BagRef;
+import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
+import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.Pattern;
+import org.rouse.tuples.Relation;
 import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
 
 /** What one branch has bound in one bag. */
 final class BagClaim {
+    /** Only numbers have an order. */
+    private static final Condition NEVER = new Condition.Compare(Relation.LESS, Value.of(true));
+
     final Branch branch;
     final String bag;
     final BagRef ref;
@@ -135,12 +143,50 @@ final class BagClaim {
      * This is a copy, since a command may later take a newer value, and a prepare must never change under its number.
      */
     List<Effect> toVoteOn() {
+        if (leavesCommandsOut()) {
+            return withoutCommands();
+        }
         return !defers
                 ? List.copyOf(effects)
                 : effects.stream()
                         .filter(effect -> !writes || !(effect instanceof Effect.Later))
                         .map(Effect::eventual)
                         .toList();
+    }
+
+    /**
+     * Whether the claim's commands are left to a follow-up. A device applies or releases a part whole, and a part that an exempt rule may
+     * have to stop must not give back a tuple that its commit has taken.
+     */
+    boolean leavesCommandsOut() {
+        return branch.exposed && branch.follows == null && mixesTuplesAndCommands();
+    }
+
+    /** Whether its first stage writes both an actuator and an event or a slot. */
+    boolean mixesTuplesAndCommands() {
+        return Lists.any(effects, effect -> effect.writes() && isOnAnActuator(effect))
+                && Lists.any(effects, effect -> effect.writes() && !isOnAnActuator(effect));
+    }
+
+    private boolean isOnAnActuator(Effect effect) {
+        return device != null && role(device, effect) == PointSpec.Role.ACTUATOR;
+    }
+
+    /** A slot's new tuple has its place in the part for an id, so a {@code none} that always holds stands in for what is left out before it. */
+    private List<Effect> withoutCommands() {
+        List<Effect> rest = new ArrayList<>();
+        for (int place = 0; place < effects.size(); place++) {
+            Effect effect = effects.get(place);
+            if (effect instanceof Effect.Later || isOnAnActuator(effect)) {
+                continue;
+            }
+            while (effect instanceof Effect.Put put && rest.size() < place) {
+                Condition slot = Condition.equalTo(put.entry().tuple().get(0));
+                rest.add(new Effect.Absent(bag, new Pattern(List.of(slot, NEVER))));
+            }
+            rest.add(effect);
+        }
+        return rest;
     }
 
     boolean wasAsked() {

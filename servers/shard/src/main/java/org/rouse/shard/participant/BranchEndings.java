@@ -6,11 +6,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.leading.LeaderContext;
-import org.rouse.shard.proto.Dropped;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.proto.Resolved;
-import org.rouse.shard.state.Lists;
 
 /** Commits and aborts branches, frees what they held, and carries each ending on to the branches that are chained to it. */
 final class BranchEndings {
@@ -72,7 +70,7 @@ final class BranchEndings {
         }
         chains.committed(branch);
 
-        List<Dropped> withheld = guard.withheld(branch);
+        List<String> withheld = guard.withhold(branch);
         resolve(branch, true, withheld);
 
         reservations.committed(branch);
@@ -112,7 +110,7 @@ final class BranchEndings {
         }
     }
 
-    private void resolve(Branch branch, boolean commit, List<Dropped> withheld) {
+    private void resolve(Branch branch, boolean commit, List<String> withheld) {
         listener.over(branch);
         admission.leave(branch);
         branch.end = branch.end != null ? branch.end : branch.lost("", "it is over");
@@ -145,9 +143,7 @@ final class BranchEndings {
             if (claim.sealed && (claim.writes || branch.state.isPrepared())) {
                 context.wakeups().signal(claim.bag);
             }
-            parts.end(
-                    claim,
-                    commit && !Lists.any(withheld, part -> part.getDevice().equals(claim.bag)));
+            parts.end(claim, commit && (!withheld.contains(claim.bag) || claim.leavesCommandsOut()));
         }
     }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Reason;
@@ -21,12 +22,10 @@ import org.rouse.shard.outputs.Commands;
 import org.rouse.shard.outputs.Judge;
 import org.rouse.shard.outputs.Judgment;
 import org.rouse.shard.proto.Advance;
-import org.rouse.shard.proto.Dropped;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.ActuatorHolds;
-import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 
 /** Puts branches before the {@link Judge}, as they bind and again with their votes, and carries out what it says. */
@@ -62,7 +61,14 @@ final class BranchGuard {
         if (!(judgment instanceof Judgment.Allow allow)) {
             return new Reviewed(step, stopFor(branch, (Judgment.Objection) judgment));
         }
-        boolean isExposed = allow.isExposed() && context.clusterVersion() >= 6;
+        boolean isExposed = allow.isExposed()
+                && context.clusterVersion() >= 6
+                && !branch.txn.getHome().equals(context.building());
+        for (BagClaim claim : isExposed == branch.exposed ? List.<BagClaim>of() : branch.claims.values()) {
+            if (claim.wasAsked() && claim.mixesTuplesAndCommands()) {
+                return new Reviewed(step, branch.lost(claim.bag, "the site or the cluster's version has changed"));
+            }
+        }
         // The next leader may be the one to hear of the commit, so a promise that lacks any of this is made again.
         if (!allow.exemptions().equals(branch.exemptions) || isExposed != branch.exposed) {
             branch.state = branch.state.changed();
@@ -79,29 +85,30 @@ final class BranchGuard {
         return Judge.noted(outputs(branch), commands(branch, List.of()), branch.kind, branch.ops());
     }
 
-    /** The parts that must not be carried out, of a branch whose home committed it before hearing that it had been recalled. */
-    List<Dropped> withheld(Branch branch) {
+    /** The devices whose commands stay owed as the branch commits: those that were not voted on, and those that have become unsafe. */
+    List<String> withhold(Branch branch) {
         Prepared promise = branch.exposed ? context.state().prepared(branch.txn) : null;
-        if (promise == null || !promise.getOvertaken()) {
+        if (promise == null) {
             return List.of();
         }
-        return overtaken(branch).entrySet().stream()
-                .map(part -> Dropped.newBuilder()
-                        .setDevice(part.getKey())
-                        .setNumber(
-                                requireNonNull(branch.claims.get(part.getKey())).number())
-                        .setWallUs(context.loop().wallUs())
-                        .setCertain(true)
-                        .setWhy(overtakenWords(part.getValue()))
-                        .build())
+        Map<String, String> unsafe = promise.getOvertaken() ? overtaken(branch) : Map.of();
+        String commit = Protos.text(branch.follows == null ? branch.txn : branch.follows.getTxn());
+        unsafe.forEach((device, interlock) -> raise(
+                "withheld",
+                device,
+                "its part of " + commit
+                        + " has been held back, since an exempt rule made it unsafe under the interlock " + interlock
+                        + "; it goes ahead once it is safe, unless another command replaces it"));
+        return branch.claims.values().stream()
+                .filter(claim -> unsafe.containsKey(claim.bag) || claim.leavesCommandsOut())
+                .map(claim -> claim.bag)
                 .toList();
     }
 
     /** Raises the alarms of the branch's judgment, in the entry of its commit. */
-    void committed(Branch branch, List<Dropped> withheld) {
+    void committed(Branch branch, List<String> withheld) {
         for (BagClaim claim : branch.claims.values()) {
-            boolean movedHolds = claim.movesHolds
-                    && !Lists.any(withheld, part -> part.getDevice().equals(claim.bag));
+            boolean movedHolds = claim.movesHolds && !withheld.contains(claim.bag);
             for (Effect effect : movedHolds ? claim.effects : List.<Effect>of()) {
                 if (effect instanceof Effect.Hold release && release.preempts() != null) {
                     raise(
@@ -138,17 +145,13 @@ final class BranchGuard {
         }
         unsafe.forEach((device, interlock) -> stopSoon(
                 branch,
-                branch.lost(device, overtakenWords(interlock)).toBuilder()
+                branch.lost(device, "an exempt rule has made it unsafe under the interlock " + interlock).toBuilder()
                         .setInterlock(interlock)
                         .build()));
     }
 
     private Map<String, String> overtaken(Branch branch) {
         return Judge.overtaken(outputs(branch), commands(branch, List.of()), branch.kind);
-    }
-
-    private static String overtakenWords(String interlock) {
-        return "an exempt rule has made it unsafe under the interlock " + interlock;
     }
 
     private Progress stopFor(Branch branch, Judgment.Objection objection) {

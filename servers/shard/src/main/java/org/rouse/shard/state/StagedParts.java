@@ -38,7 +38,7 @@ import org.rouse.tuples.Tuple;
  * waiting --its follow-up commits, or later commits supersede all of its ops--> sent --the device has applied that--> over
  * </pre>
  *
- * <p>A part of the first stage starts as sent, and one in a store bag is over once sent. A snapshot counts as applied
+ * <p>A part of the first stage starts as sent unless it has {@link WithheldCommands}, and one in a store bag is over once sent. A snapshot counts as applied
  * only when the device has been heard after it. A bag's parts are kept in the order of their commits, and a follow-up
  * supersedes only those before its own, so an output ends where the last decision wanted it.
  */
@@ -90,12 +90,10 @@ public final class StagedParts {
 
     /** The parts of one stage that have yet to be sent, and those that hold it up. */
     public List<StagedPart> waitingIn(TxnId txn, int stage) {
-        return stage == 0
-                ? List.of()
-                : of(txn).stream()
-                        .filter(part -> part.getStage().getNumber() == stage
-                                && (part.getOpsCount() > 0 || holdsUpItsStage(part)))
-                        .toList();
+        return of(txn).stream()
+                .filter(part ->
+                        part.getStage().getNumber() == stage && (part.getOpsCount() > 0 || holdsUpItsStage(part)))
+                .toList();
     }
 
     /** The commit's first stage that is not over in this shard, or {@link #NO_STAGE}. */
@@ -112,7 +110,14 @@ public final class StagedParts {
         return part.getCommittedAs().isEmpty() ? part.getBag() : part.getCommittedAs();
     }
 
-    void promise(TxnId txn, List<Op> ops, int lastStage, Urgency urgency, String rule, long steadyUs) {
+    void promise(
+            TxnId txn,
+            List<Op> ops,
+            Predicate<Op> withheld,
+            int lastStage,
+            Urgency urgency,
+            String rule,
+            long steadyUs) {
         Map<List<?>, StagedPart.Builder> parts = new LinkedHashMap<>();
         for (Op op : ops) {
             if (Ops.writes(op) && state.plan.owns(op.getBag()) && (op.getStage() > 0 || op.getNumber() > 0)) {
@@ -127,8 +132,10 @@ public final class StagedParts {
                     part.addOps(op).setHasLater(state.factVersion >= 5 && op.getStage() < lastStage);
                     part.setIsTied(
                             state.factVersion >= 5 && urgency != Urgency.SAFETY && mayShareItsStage(op, ops, txn));
-                } else {
+                } else if (!withheld.test(op)) {
                     part.setNumber(op.getNumber());
+                } else if (!op.getPreempts()) {
+                    part.addOps(op).setHasLater(lastStage > 0);
                 }
             }
         }

@@ -90,6 +90,7 @@ final class TransactionFacts {
                 state.staged.promise(
                         txn,
                         ops,
+                        any -> false,
                         ops.stream().mapToInt(Op::getStage).max().orElse(0),
                         decided.getUrgency(),
                         decided.getDecision().getRule(),
@@ -133,9 +134,8 @@ final class TransactionFacts {
             long decidedUs =
                     resolved.getDecidedSteadyUs() != 0 ? resolved.getDecidedSteadyUs() : resolved.getSteadyUs();
             dateChanges(state, decidedUs);
-            List<Op> ops = new ArrayList<>(prepared.getOpsList());
-            resolved.getWithheldList()
-                    .forEach(part -> ops.removeIf(op -> op.getBag().equals(part.getDevice())));
+            WithheldCommands withheld = new WithheldCommands(state, prepared, resolved.getWithheldList());
+            List<Op> ops = withheld.rest();
             Latches.note(
                     state,
                     ops,
@@ -163,20 +163,16 @@ final class TransactionFacts {
                     prepared.getSafetyRule(),
                     state.factVersion >= 5 ? decidedUs : resolved.getSteadyUs());
             state.spread.applied(prepared.getTxn(), resolved.getSpread());
-            if (prepared.getStaged()) {
+            if (prepared.getStaged() || (resolved.getWithheldCount() > 0 && !prepared.hasFollows())) {
                 state.staged.promise(
                         prepared.getTxn(),
                         prepared.getOpsList(),
+                        withheld::has,
                         prepared.getLastStage(),
                         prepared.getUrgency(),
                         prepared.getSafetyRule(),
                         resolved.getSteadyUs());
                 StageTimings.promise(state, prepared.getTxn(), resolved.getTimingsList());
-            }
-            // What a follow-up has not carried out is still owed, and waits like any stage that an interlock stops.
-            if (!prepared.hasFollows()) {
-                resolved.getWithheldList()
-                        .forEach(part -> UnappliedParts.tell(state, prepared.getTxn(), part.getDevice(), part));
             }
         }
     }

@@ -38,19 +38,13 @@ public final class UnappliedParts {
         PendingPart part = state.device(name).pending.get(dropped.getNumber());
         if (part != null) {
             state.device(name).changeOutputs(output -> output.unshared(part.getNumber()));
-            tell(state, part.getTxn(), part.getCommittedAs().isEmpty() ? name : part.getCommittedAs(), dropped);
+            state.unapplied.dropped(part.getTxn(), part.getCommittedAs().isEmpty() ? name : part.getCommittedAs());
+            String text = "its part of " + Protos.text(part.getTxn())
+                    + (dropped.getCertain() ? " was not carried out in full: " : " may never have been carried out: ")
+                    + dropped.getWhy();
+            state.staged.dropped(name, dropped.getNumber(), stopWhatFollows(state, name, text, dropped.getWallUs()));
             DeviceFacts.settle(state, name, dropped.getNumber());
         }
-    }
-
-    /** Marks the part as dropped in its commit's answer and its stage, and raises its alarm. */
-    static void tell(ShardState state, TxnId txn, String committedAs, Dropped dropped) {
-        state.unapplied.dropped(txn, committedAs);
-        String text = "its part of " + Protos.text(txn)
-                + (dropped.getCertain() ? " was not carried out in full: " : " may never have been carried out: ")
-                + dropped.getWhy();
-        long alarm = stopWhatFollows(state, dropped.getDevice(), text, dropped.getWallUs());
-        state.staged.dropped(dropped.getDevice(), dropped.getNumber(), alarm);
     }
 
     /** Raises the alarm that later stages wait for, and returns its id. */

@@ -22,6 +22,13 @@ import org.rouse.verification.Verifier;
 
 /** A pump's start waits for a lamp's vote, and meanwhile an exempt rule shuts the pump's valve. */
 class OvertakenByExemptTest {
+    /** What each hundred seeds also do to the pump, in the same stage as its start. From 100 on that is the first. */
+    private static final List<String> BESIDE_THE_START = List.of(
+            "",
+            "get a/pump ('press', _); ",
+            "put a/pump ('mode', 2); get a/pump ('starts', ?n); put a/pump ('starts', ?n + 1); ",
+            "hold a/pump ('mode', 2); ");
+
     @TempDir
     Path folder;
 
@@ -44,7 +51,7 @@ class OvertakenByExemptTest {
     void aStartWhoseHomeHearsOfTheBreachLateIsRefused() {
         Stage stage = stage("b", "b/lamp");
         delayWordToTheHome(stage, 3_400, 2_000);
-        var alarms = stage.alarmTextsAt(12_000, "dropped");
+        var alarms = stage.alarmTextsAt(6_500, "withheld");
 
         assertThePumpStaysOff(stage);
         assertThat(alarms.join())
@@ -62,7 +69,7 @@ class OvertakenByExemptTest {
                 .meddle((from, mailbox) ->
                         List.of(from.startsWith("coordinator") && mailbox.startsWith("shard/") ? 2_000_000L : 0L)));
         stage.fault("at: 4000ms, do: kill, target: leader a, for: 3s");
-        var alarms = stage.alarmTextsAt(14_000, "dropped");
+        var alarms = stage.alarmTextsAt(14_000, "withheld");
 
         assertThePumpStaysOff(stage);
         assertThat(alarms.join()).hasSize(1);
@@ -87,9 +94,11 @@ class OvertakenByExemptTest {
                 .sample(3_700, "a/leak", 1, "")
                 .request(12_000, "reopen", SAFETY, lines("put a/valve ('v', 50)"));
         delayWordToTheHome(stage, 3_600, 2_000);
+        var alarms = stage.alarmTextsAt(9_000, "withheld");
 
         Played played = stage.play(30);
 
+        assertThat(alarms.join()).singleElement().asString().contains("a/pump", "dead-head");
         assertThat(played.record().extras(RecordLine.Withheld.class)).hasSize(1);
         assertThat(played.lines("a/pump", DeviceLine.Event.ACT))
                 .singleElement()
@@ -97,9 +106,8 @@ class OvertakenByExemptTest {
     }
 
     @Test
-    @KnownBug(name = "withheld-part-gives-its-event-back", failsWith = "the copies of one event")
     void anEventOfAWithheldPartIsNotTakenAgain() {
-        String take = "get a/pump ('press', ?n); put b/log ('press', ?n)";
+        String take = "get a/pump ('press', ?n); put b/log ('v', ?n)";
         Stage stage = stage("b", "b/lamp", take + "; put a/pump ('v', 80); put b/lamp ('v', 1)")
                 .withEvent("a/pump", "press")
                 .rules("bag b/log")
@@ -112,6 +120,63 @@ class OvertakenByExemptTest {
 
         assertThat(played.record().extras(RecordLine.Withheld.class)).hasSize(1);
         assertThat(played.valuesIn("b/log")).as("the copies of one event").containsExactly(7L);
+        assertThat(played.moves("a/pump")).isEmpty();
+    }
+
+    @Test
+    void aSlotThatIsSetBesideAWithheldStartHasItsNewValueAtOnce() {
+        String count = "get a/pump ('starts', ?n); put a/pump ('starts', ?n + 1)";
+        Stage stage = stage("b", "b/lamp", "put a/pump ('v', 80); " + count + "; put b/lamp ('v', 1)")
+                .withPoint("a/pump", "starts", "slot")
+                .request(12_000, "read", NORMAL, lines("rd a/pump ('starts', 1)"));
+        delayWordToTheHome(stage, 3_400, 2_000);
+
+        assertThat(assertThePumpStaysOff(stage).result("read").committed()).isTrue();
+    }
+
+    @Test
+    void allThatWasWithheldIsCarriedOutOnceItIsSafe() {
+        String mode = "put a/pump ('mode', 2); hold a/pump ('mode', 3); release a/pump ('lamp')";
+        Stage stage = stage(
+                        "b", "b/lamp", mode + "; put a/pump ('v', 80); put b/lamp ('v', 1); then; put a/sign ('v', 1)")
+                .withPoint("a/pump", "mode", "actuator")
+                .withPoint("a/pump", "lamp", "actuator")
+                .request(12_000, "reopen", SAFETY, lines("put a/valve ('v', 50)"));
+        delayWordToTheHome(stage, 3_400, 2_000);
+        var holds = stage.holdsAt(24_000, "a/pump");
+
+        Played played = stage.play(25);
+
+        assertThat(played.moves("a/pump")).containsExactly(80L);
+        assertThat(played.lines("a/pump", DeviceLine.Event.ACT)).allMatch(act -> act.atUs() > 12_000_000);
+        assertThat(played.moves("a/sign")).containsExactly(1L);
+        assertThat(holds.join()).isEqualTo(1);
+    }
+
+    @Test
+    void aStopReplacesAWithheldStart() {
+        Stage stage = stage("b", "b/lamp")
+                .request(8_000, "stop", SAFETY, lines("put a/pump ('v', 0)"))
+                .request(12_000, "reopen", SAFETY, lines("put a/valve ('v', 50)"));
+        delayWordToTheHome(stage, 3_400, 2_000);
+
+        Played played = stage.play(25);
+
+        assertThat(played.record().extras(RecordLine.Withheld.class)).hasSize(1);
+        assertThat(played.moves("a/pump")).doesNotContain(80L);
+    }
+
+    @Test
+    void aStartBesideAnEventFollowsAtOnceIfNothingOvertakesIt() {
+        Played played = plant("b", "b/lamp", "get a/pump ('press', _); put a/pump ('v', 80); put b/lamp ('v', 1)")
+                .withEvent("a/pump", "press")
+                .sample(2_000, "a/pump", "press", 7)
+                .sample(3_000, "b/switch", 1, "")
+                .play(15);
+
+        assertThat(played.lines("a/pump", DeviceLine.Event.ACT))
+                .singleElement()
+                .matches(start -> start.atUs() < 4_000_000);
     }
 
     @Test
@@ -187,7 +252,7 @@ class OvertakenByExemptTest {
     void everyCheckHoldsWheneverTheLeakAndTheFaultsCome() {
         int withheld = 0;
         for (int seed = 0; seed < Integer.getInteger("rouse.overtaken.seeds", 16); seed++) {
-            withheld += withheldInRace(seed);
+            withheld += withheldInRace(seed) + withheldInRace(100 * (1 + seed % 3) + seed / 3);
         }
         assertThat(withheld).isPositive();
     }
@@ -213,15 +278,22 @@ class OvertakenByExemptTest {
         String start = List.of(
                         "%s",
                         "%s; then; put a/sign ('v', 1)", "put a/sign ('v', 1); %s", "put a/sign ('v', 1); then; %s")
-                .get(random.nextInt(4))
+                .get(random.nextInt(seed < 100 ? 4 : 3))
                 .formatted(pump + "; put b/lamp ('v', 1)");
         int leakMs = 3_000 + random.nextInt(1_200);
-        Stage stage = plant("b", "b/lamp", start)
+        Stage stage = plant("b", "b/lamp", BESIDE_THE_START.get(seed / 100 % BESIDE_THE_START.size()) + start)
+                .withEvent("a/pump", "press")
+                .withPoint("a/pump", "starts", "slot")
+                .withPoint("a/pump", "mode", "actuator")
                 .fault((start.contains("then; " + pump) ? "when: decided start" : "at: 2900ms")
                         + ", do: jam, target: device b/lamp, for: 1500ms")
                 .sample(3_000, "b/switch", 1, "")
                 .sample(leakMs, "a/leak", 1, "")
                 .request(4_000 + random.nextInt(8_000), "reopen", SAFETY, lines("put a/valve ('v', 50)"));
+        if (seed >= 100) {
+            stage.sample(2_000, "a/pump", "press", 7)
+                    .request(4_000 + random.nextInt(8_000), "take", NORMAL, lines("get a/pump ('press', _)"));
+        }
         delayWordToTheHome(stage, leakMs - random.nextInt(200), random.nextInt(3_000));
         if (random.nextBoolean()) {
             stage.fault("at: %dms, do: kill, target: leader %s, for: 3s"

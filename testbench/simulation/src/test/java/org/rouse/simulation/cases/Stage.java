@@ -156,6 +156,12 @@ final class Stage {
         return this;
     }
 
+    /** Gives the device one more point, which starts at 0. */
+    Stage withPoint(String device, String point, String role) {
+        points.append(device + "," + point + "," + role + ",number,,,0,\n");
+        return this;
+    }
+
     Stage sample(long atMs, String device, String point, long value) {
         return shows(atMs, device, point, String.valueOf(value));
     }

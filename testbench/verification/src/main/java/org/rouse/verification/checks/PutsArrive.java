@@ -59,7 +59,8 @@ final class PutsArrive {
                         .orElse(null);
                 unclaimed.remove(arrival);
                 judge(commit, op, arrival == null ? null : arrival.followUp);
-            } else if (op.stage() == RecordedOp.TO_OTHER_SITE) {
+            } else if (op.stage() == RecordedOp.TO_OTHER_SITE
+                    && !commit.withheld().contains(op.bag())) {
                 findings.add(
                         "a line on " + op.bag() + " was left for later, though it puts at no other site",
                         commit.attempt());

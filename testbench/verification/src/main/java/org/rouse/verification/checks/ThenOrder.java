@@ -111,33 +111,37 @@ final class ThenOrder {
                         .filter(op -> !op.preempts())
                         .forEach(op -> unclaimed.add(write(followUp, op))));
         long overUs = commit.parts().stream().mapToLong(this::appliedUs).reduce(commit.decidedUs(), Math::max);
-        for (String device : commit.withheld()) {
-            overUs = Math.max(overUs, dropped.acknowledgedUs(commit, device, 0));
-        }
+        overUs = Math.max(overUs, overUs(commit, RecordedOp.TO_OTHER_SITE, commit.decidedUs(), unclaimed));
         for (int stage = 1; stage <= Limits.STAGES; stage++) {
             overUs = Math.max(overUs, arrivedUs(commit, stage - 1));
-            long openUs = overUs;
-            opened.put(new Attempt.Stage(commit.attempt().txn(), stage), openUs);
-            List<Fate> fates = new ArrayList<>();
-            for (RecordedOp op : commit.attempt().ops()) {
-                if (op.stage() == stage && !history.isSent(commit, op)) {
-                    Write carried = unclaimed.stream()
-                            .filter(write -> carriesOut(write, op))
-                            .findFirst()
-                            .orElse(null);
-                    unclaimed.remove(carried);
-                    fates.add(new Fate(op, carried, superseder(op, carried)));
-                }
-            }
-            List<Halt> halts = halts(commit, fates);
-            for (Fate fate : fates) {
-                overUs = Math.max(overUs, judge(commit, fate, openUs, halts));
-            }
+            opened.put(new Attempt.Stage(commit.attempt().txn(), stage), overUs);
+            overUs = overUs(commit, stage, overUs, unclaimed);
         }
         unclaimed.forEach(write -> findings.add(
                 "a follow-up did to " + write.op.bag() + " what was not promised, or did it again",
                 commit.attempt(),
                 write.commit.attempt()));
+    }
+
+    /** Judges the stage's ops at the commit's own site, and returns when they were over. */
+    private long overUs(Commit commit, int stage, long openUs, List<Write> unclaimed) {
+        List<Fate> fates = new ArrayList<>();
+        for (RecordedOp op : commit.attempt().ops()) {
+            if (op.stage() == stage && !history.isSent(commit, op)) {
+                Write carried = unclaimed.stream()
+                        .filter(write -> carriesOut(write, op))
+                        .findFirst()
+                        .orElse(null);
+                unclaimed.remove(carried);
+                fates.add(new Fate(op, carried, superseder(op, carried)));
+            }
+        }
+        List<Halt> halts = stage == RecordedOp.TO_OTHER_SITE ? List.of() : halts(commit, fates);
+        long overUs = openUs;
+        for (Fate fate : fates) {
+            overUs = Math.max(overUs, judge(commit, fate, openUs, halts));
+        }
+        return overUs;
     }
 
     /** When the last of the stage's puts at other sites had arrived. */

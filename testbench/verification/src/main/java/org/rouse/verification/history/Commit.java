@@ -28,7 +28,7 @@ public final class Commit {
         ops = promisedOps == 0 && withheld.isEmpty()
                 ? attempt.ops()
                 : attempt.ops().stream()
-                        .filter(op -> op.stage() == 0 && !withheld.contains(op.bag()))
+                        .filter(op -> op.stage() == 0 && (attempt.follows() == null || !withheld.contains(op.bag())))
                         .toList();
     }
 
@@ -63,7 +63,7 @@ public final class Commit {
         return promisedOps;
     }
 
-    /** The devices whose parts the cluster says it withheld. They are not among its {@link #ops}, so they must not have acted. */
+    /** The devices whose commands the cluster says it withheld. Those are only promised, but all else that it does there is among its {@link #ops}. */
     public Set<String> withheld() {
         return withheld;
     }
@@ -97,7 +97,7 @@ public final class Commit {
 
     /** Whether all that it decided was applied, none of it being superseded. */
     public boolean isFullyApplied() {
-        return withheld.isEmpty()
+        return (withheld.isEmpty() || attempt.follows() == null)
                 && followUps.stream()
                                 .flatMap(followUp -> followUp.ops.stream())
                                 .filter(op -> !op.preempts())

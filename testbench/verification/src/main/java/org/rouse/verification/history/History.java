@@ -56,6 +56,7 @@ public final class History {
     private final Map<String, List<Commit>> firings = new HashMap<>();
     private final Map<String, List<Attempt>> failures = new HashMap<>();
     private final Map<String, RecordLine.StaleVote> staleVotes = new HashMap<>();
+    private final Map<String, Set<String>> withheld = new HashMap<>();
     private final Map<String, Long> proposalsUs = new HashMap<>();
     private final Map<String, Rule> rules = new HashMap<>();
     private final Set<String> keysAcrossSites = new HashSet<>();
@@ -69,7 +70,6 @@ public final class History {
     /** Throws {@link BadRecordException} if the record is not of this scenario's site. */
     public History(Scenario scenario, RunRecord record) {
         this.scenario = scenario;
-        this.record = record;
         this.slackUs = record.uncertaintyUs() + (record.run().mode().equals(SIMULATED) ? 0 : PROCESS_SLACK_US);
         this.outages = new Outages(scenario, record.faults());
         scenario.site().rules().forEach(rule -> rules.put(rule.name(), rule.runnable()));
@@ -84,12 +84,23 @@ public final class History {
         }
         record.extras(RecordLine.StaleVote.class).forEach(report -> staleVotes.putIfAbsent(report.txn(), report));
         record.extras(RecordLine.Proposed.class).forEach(line -> proposalsUs.putIfAbsent(line.txn(), line.atUs()));
-        Map<String, Set<String>> withheld = new HashMap<>();
         record.extras(RecordLine.Withheld.class)
                 .forEach(line -> withheld.computeIfAbsent(line.txn(), txn -> new HashSet<>())
                         .add(line.device()));
+        this.record = withheld.isEmpty()
+                ? record
+                : new RunRecord(
+                        record.run(),
+                        record.uncertaintyUs(),
+                        record.devices(),
+                        record.transactions().stream().map(this::asCarriedOut).toList(),
+                        record.answers(),
+                        record.bags(),
+                        record.energy(),
+                        record.faults(),
+                        record.extras());
         Map<String, String> homes = new HashMap<>();
-        for (Attempt attempt : record.transactions()) {
+        for (Attempt attempt : this.record.transactions()) {
             if (attempts.putIfAbsent(attempt.txn(), attempt) != null) {
                 continue;
             }
@@ -350,6 +361,46 @@ public final class History {
                 partOf(commit, bag.device()).ops().add(op);
             }
         }
+    }
+
+    /** The commit with its withheld commands as promises. The holds that those would have ended are the follow-up's to end. */
+    private Attempt asCarriedOut(Attempt commit) {
+        Set<String> owed = withheld.get(commit.txn());
+        if (owed == null || commit.follows() != null) {
+            return commit;
+        }
+        List<RecordedOp> ops = new ArrayList<>();
+        for (RecordedOp op : commit.ops()) {
+            if (op.stage() > 0
+                    || !owed.contains(op.bag())
+                    || !op.writes()
+                    || ofTheSite(devices.get(op.bag()), op.bag()).role(op.tuple()) != Point.Role.ACTUATOR) {
+                ops.add(op);
+            } else if (!op.preempts()) {
+                ops.add(new RecordedOp(
+                        op.verb(),
+                        op.bag(),
+                        op.tuple(),
+                        op.id(),
+                        op.pattern(),
+                        op.number(),
+                        op.claim(),
+                        RecordedOp.TO_OTHER_SITE));
+            }
+        }
+        return new Attempt(
+                commit.txn(),
+                commit.rule(),
+                commit.key(),
+                commit.begunUs(),
+                commit.decidedUs(),
+                commit.outcome(),
+                commit.reason(),
+                commit.bag(),
+                ops,
+                null,
+                commit.doubt(),
+                commit.votingUs());
     }
 
     private void linkFollowUps() {

@@ -31,7 +31,7 @@ public record TimedStage(
                 .max()
                 .orElseGet(commit::begunUs);
         List<TimedStage> stages = new ArrayList<>();
-        int last = holds.stream().mapToInt(RecordedOp::stage).max().orElseThrow();
+        int last = holds.stream().mapToInt(RecordedOp::writtenStage).max().orElseThrow();
         for (int number = 0; number <= last; number++) {
             int stage = number;
             List<Commit> deciders = Stream.concat(Stream.of(commit), commit.followUps().stream())
@@ -42,7 +42,7 @@ public record TimedStage(
                     .filter(CommittedPart::writes)
                     .toList();
             List<RecordedOp> own =
-                    holds.stream().filter(hold -> hold.stage() == stage).toList();
+                    holds.stream().filter(hold -> hold.writtenStage() == stage).toList();
             if (!own.isEmpty() && !deciders.isEmpty()) {
                 stages.add(new TimedStage(
                         commit, own, parts, earliestUs, deciders.get(0).decidedUs()));
@@ -82,6 +82,6 @@ public record TimedStage(
 
     private static int stageOf(Attempt attempt) {
         Attempt.Stage follows = attempt.follows();
-        return follows == null ? 0 : follows.number();
+        return follows == null || follows.number() == RecordedOp.TO_OTHER_SITE ? 0 : follows.number();
     }
 }
