@@ -57,7 +57,10 @@ final class InterlockDraft {
                             : "any and all stand before a name with a * in it");
         }
         checkName(device, true, number);
-        Where where = Where.of(line.where());
+        Where where = Where.of(line.where()).on(line);
+        if (!where.pointHeading().isEmpty() && written.startsWith("any ")) {
+            throw new SyntaxException(number, "after any, name the point itself, and not its label");
+        }
         where.checkOn(device, number);
         List<Line.Field> fields = new LineReader(line).fields(line.pattern());
         if (fields.size() != 2

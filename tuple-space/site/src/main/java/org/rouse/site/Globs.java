@@ -88,6 +88,10 @@ final class Globs {
                 : glob + " matches no device" + (where.tests().isEmpty() ? "" : " with these labels");
     }
 
+    PointLabels points() {
+        return labels.ofPoints;
+    }
+
     long visits() {
         return tree.visits();
     }

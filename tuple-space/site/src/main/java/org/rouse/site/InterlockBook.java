@@ -57,9 +57,17 @@ final class InterlockBook {
                 isSound = false;
             }
             for (String device : devices) {
-                Interlock.Term term = new Interlock.Term(List.of(device), line.point(), line.condition());
+                String heading = line.where().pointHeading();
+                String point = heading.isEmpty()
+                        ? line.point()
+                        : globs.points().name(device, heading, line.point(), file, line.line());
+                if (point == null) {
+                    isSound = false;
+                    continue;
+                }
+                Interlock.Term term = new Interlock.Term(List.of(device), point, line.condition());
                 weight.add(1, term.text(device).length());
-                Supplier<String> objection = objection(device, line, outputs);
+                Supplier<String> objection = objection(device, point, line, outputs);
                 if (objection != null) {
                     mistakes.add(file, line.line(), "output", () -> device + ": " + objection.get());
                     isSound = false;
@@ -102,8 +110,9 @@ final class InterlockBook {
         }
     }
 
-    private @Nullable Supplier<String> objection(String name, RuleFile.OutputLine line, Set<List<String>> outputs) {
-        if (!outputs.add(List.of(name, line.point()))) {
+    private @Nullable Supplier<String> objection(
+            String name, String pointName, RuleFile.OutputLine line, Set<List<String>> outputs) {
+        if (!outputs.add(List.of(name, pointName))) {
             return () -> "an interlock names an output once; for two bounds write a range, such as in 10..20";
         }
         SiteDevice device = inventory.device(name);
@@ -115,9 +124,9 @@ final class InterlockBook {
         if (!device.building().equals(building)) {
             return () -> "the outputs of an interlock are in one building, and its first is in " + building;
         }
-        Point point = device.point(line.point());
+        Point point = device.point(pointName);
         if (point == null) {
-            return () -> RuleCheck.noSuchPoint(line.point(), device.points());
+            return () -> RuleCheck.noSuchPoint(pointName, device.points());
         }
         if (device.cannotVote() && point.role() == Point.Role.ACTUATOR) {
             return () ->

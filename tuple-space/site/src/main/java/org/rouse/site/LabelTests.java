@@ -2,8 +2,8 @@ package org.rouse.site;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,11 +26,12 @@ final class LabelTests {
     private final SiteFindings mistakes;
     private final SiteFindings warnings;
     private final boolean splitsAtBars;
+    final PointLabels ofPoints;
     private final Map<String, String> meanings = new HashMap<>();
     private final Map<List<Where.Label>, Predicate<SiteDevice>> compiled = new HashMap<>();
     private final Map<String, Set<String>> valuesByLabel = new HashMap<>();
     private final Map<String, Set<String>> valuesByHeading = new HashMap<>();
-    private final Set<Place> places = new HashSet<>();
+    private final Map<Place, Predicate<SiteDevice>> places = new HashMap<>();
 
     private record Place(String file, int line, List<Where.Label> tests) {}
 
@@ -39,17 +40,20 @@ final class LabelTests {
         this.inventory = inventory;
         this.mistakes = mistakes;
         this.warnings = warnings;
+        ofPoints = new PointLabels(inventory, this::has, mistakes, warnings);
     }
 
     /** Whether the device with this name passes. */
     Predicate<String> of(Where where, String file, int line) {
-        if (!where.tests().isEmpty() && places.add(new Place(file, line, where.tests()))) {
+        if (!where.tests().isEmpty()) {
+            // A device is told of as lacking a point only if it passes the other tests.
             compiled.put(
                     where.tests(),
-                    where.tests().stream()
+                    places.computeIfAbsent(new Place(file, line, where.tests()), any -> where.tests().stream()
+                            .sorted(Comparator.comparing(Where.Label::ofAPoint))
                             .map(test -> compile(test, file, line))
                             .reduce(Predicate::and)
-                            .orElseThrow());
+                            .orElseThrow()));
         }
         return again(where);
     }
@@ -61,6 +65,9 @@ final class LabelTests {
     }
 
     private Predicate<SiteDevice> compile(Where.Label test, String file, int line) {
+        if (test.ofAPoint()) {
+            return device -> ofPoints.passes(device, test, file, line);
+        }
         String heading = heading(test.heading(), file, line);
         String wanted = meaning(test.text());
         if (inventory.labelHeadings().contains(heading) && !wanted.isEmpty()) {

@@ -27,6 +27,7 @@ public final class Site {
     private final List<Rule> rules;
     private final List<Interlock> interlocks;
     private final Set<String> needingVersion4;
+    private final boolean speaksOfPointsLabels;
     private final Map<String, Set<String>> letInputs;
     private final DeclaredNumbers alarmNumbers;
     private final ZoneId timeZone;
@@ -47,6 +48,7 @@ public final class Site {
             List<Rule> rules,
             List<Interlock> interlocks,
             Set<String> needingVersion4,
+            boolean speaksOfPointsLabels,
             Map<String, Set<String>> letInputs,
             DeclaredNumbers alarmNumbers,
             ZoneId timeZone,
@@ -62,6 +64,7 @@ public final class Site {
         this.rules = List.copyOf(rules);
         this.interlocks = List.copyOf(interlocks);
         this.needingVersion4 = Set.copyOf(needingVersion4);
+        this.speaksOfPointsLabels = speaksOfPointsLabels;
         this.letInputs = Map.copyOf(letInputs);
         this.alarmNumbers = alarmNumbers;
         this.timeZone = timeZone;
@@ -109,6 +112,7 @@ public final class Site {
                         .filter(interlock -> names.contains("interlock " + interlock.name()))
                         .toList(),
                 needingVersion4,
+                speaksOfPointsLabels,
                 letInputs,
                 alarmNumbers,
                 timeZone,
@@ -131,6 +135,7 @@ public final class Site {
                 otherRules,
                 otherInterlocks,
                 needingVersion4,
+                speaksOfPointsLabels,
                 letInputs,
                 alarmNumbers,
                 timeZone,
@@ -139,6 +144,11 @@ public final class Site {
                 alarmPolicies,
                 residences,
                 warnings);
+    }
+
+    /** Whether its files of rules do, which release 0.4.1 could not read. */
+    public boolean speaksOfPointsLabels() {
+        return speaksOfPointsLabels;
     }
 
     public List<SiteGateway> gateways() {

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.rouse.rules.RuleFile;
+import org.rouse.rules.RuleText;
 
 /** Checks a site's files and expands its rules. */
 public final class SiteLoader {
@@ -108,6 +109,9 @@ public final class SiteLoader {
                 book.rules(),
                 book.interlocks(),
                 book.needingVersion4(),
+                files.files().entrySet().stream()
+                        .anyMatch(file ->
+                                SiteFiles.isRules(file.getKey()) && RuleText.speaksOfPointsLabels(file.getValue())),
                 book.letInputs(),
                 book.alarmNumbers(),
                 timeZone == null ? ZoneId.of("UTC") : timeZone,

@@ -158,11 +158,13 @@ final class TemplateTurn {
                                         .map(test -> new Where.Label(
                                                 strings(number).filled(test.heading()),
                                                 test.equal(),
-                                                strings(number).filled(test.text())))
+                                                strings(number).filled(test.text()),
+                                                test.ofAPoint()))
                                         .toList(),
                         where.presences().stream()
                                 .map(presence -> new Where.Presence(fill(presence.glob()), presence.wanted()))
-                                .toList());
+                                .toList(),
+                        where.pointHeading());
     }
 
     String fill(String name) {

@@ -264,6 +264,9 @@ public final class PlanCompiler {
     }
 
     private void addRules(int clusterVersion) {
+        if (site.speaksOfPointsLabels()) {
+            site.buildings().stream().limit(1).forEach(first -> plan(first).setHasLabelledPoints(true));
+        }
         SortedSet<String> followed = new TreeSet<>();
         FarReadings farReadings = new FarReadings(site);
         Map<String, Set<FarReading>> farByHome = new TreeMap<>();
