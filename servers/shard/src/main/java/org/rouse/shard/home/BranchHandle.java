@@ -154,7 +154,9 @@ final class BranchHandle {
         if (nowUs - sentUs < REPEAT_AFTER_US + answerUs) {
             return true;
         }
-        if (nowUs - heardUs >= SILENT_AFTER_US + TRIPS_UNTIL_SILENT * answerUs) {
+        // A stage cannot abort for good, so it gives a slow shard more time with each longer attempt.
+        long leastUs = kind == WorkKind.STAGE ? request.getLeftUs() / 2 : 0;
+        if (nowUs - heardUs >= Math.max(leastUs, SILENT_AFTER_US + TRIPS_UNTIL_SILENT * answerUs)) {
             return false;
         }
         if (heardUs <= sentUs && isOverdue()) {

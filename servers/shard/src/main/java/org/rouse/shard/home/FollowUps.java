@@ -2,6 +2,7 @@ package org.rouse.shard.home;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -224,7 +225,9 @@ public final class FollowUps {
             tries.leftOut.clear();
         }
         boolean isSilence = obstacle.getReason() == Reason.UNREACHABLE && parts.size() > 1;
-        if (someAnswer || (isSilence && obstacle.getAbsentCount() == 0 && tries.failures < 2)) {
+        if (RoundStops.isSilence(obstacle)) {
+            tries.deadline = Collections.min(List.of(tries.deadline.multipliedBy(2), Limits.DEADLINE));
+        } else if (someAnswer || (isSilence && obstacle.getAbsentCount() == 0 && tries.failures < 2)) {
             tries.deadline = FIRST_PATIENCE;
         } else {
             tries.deadline = isSilence ? LATER_PATIENCE : Limits.DEADLINE;

@@ -11,6 +11,13 @@ final class RoundStops {
         return stop(Progress.Status.LOST, Reason.UNREACHABLE, "", "the shard of " + building + " does not answer");
     }
 
+    /** Whether a shard has not answered, as opposed to a device. */
+    static boolean isSilence(Progress why) {
+        return why.getStatus() == Progress.Status.LOST
+                && why.getReason() == Reason.UNREACHABLE
+                && why.getBag().isEmpty();
+    }
+
     static Progress slowLog(String building) {
         return stop(
                 Progress.Status.UNREADY,

@@ -264,9 +264,6 @@ class OvertakenByExemptTest {
     }
 
     @Test
-    @KnownBug(
-            name = "stage-never-outwaits-a-slow-home",
-            failsWith = "waited long after the earlier stages were applied")
     void aStageInTwoBuildingsGoesAheadThoughItsHomeHearsEverythingTwoSecondsLate() {
         withheldInRace(84);
     }
