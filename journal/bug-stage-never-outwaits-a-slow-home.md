@@ -5,6 +5,10 @@
 **Shows.** All that coordinators send to the home's shard is 2.03 s late for good. A stage with a device in each of two buildings is tried every 2.05 s to the end of the run.
 Each attempt ends `unreachable`, and names the home's own lamp, whose jam ended in the first seconds. The first stage stands, and the second never follows.
 
-**Cause.** Not traced. Every attempt gets the 2 s of `FollowUps.FIRST_PATIENCE`, which is less than the round trip, and never the longer patience.
+**Cause.** There were two limits, and either was enough. Every attempt had 2 s, since one that only waited counted as no failure. And each round gave up on the other shard after
+450 ms and three round trips of the *connection*, which was quick. The lamp was named only because a shard's silence names no bag.
 
-**Tried.** `planNext` counts no failure for an attempt that only waited. Counting those too did not mend the seed. Its other way to the short patience, in which some devices are taken to be absent, is the next suspect.
+**Wrong guess.** That the short deadline was all. Counting those attempts as failures gave them 10 s, in which twenty rounds each gave up after 450 ms.
+
+**Fix.** An attempt that ends on a shard's silence doubles the next one's deadline, up to 25 s, and a stage's round waits for a shard for half of the time that it has left.
+Other transactions still let go after 450 ms: they can abort, and a stage cannot. `SlowHomeTest` tries delays of 0.6 to 8 s. Beyond about 10 s no attempt fits into the 25 s that a lock allows.

@@ -8,6 +8,7 @@ import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Terminal;
 import org.rouse.simulation.Traces;
 import org.rouse.simulation.soak.Soak;
+import org.rouse.simulation.soak.StageVotes;
 import org.rouse.simulation.soak.Sweep;
 import org.rouse.simulation.wired.ValveSoak;
 import org.rouse.simulation.wired.WiredSoak;
@@ -132,6 +133,7 @@ public final class SoakCommand implements Callable<Integer> {
                                 Terminal.count(totals.faults(), "fault"),
                                 Terminal.count(totals.commits(), "commit"),
                                 Terminal.count(totals.aborts(), "abort"))
+                        + inWords(totals.stageVotes())
                         + (totals.failed().isEmpty()
                                 ? "; every promise held"
                                 : "; " + totals.failed().size() + " failed. See one with: rouse soak --from "
@@ -145,6 +147,13 @@ public final class SoakCommand implements Callable<Integer> {
                                                                 : rooms ? " --rooms" : sites ? " --sites" : "")
                                         + (plant ? " --plant" : "") + " --out DIR"));
         return totals.failed().isEmpty() ? Exit.FINE : Exit.FAILED;
+    }
+
+    private static String inWords(StageVotes votes) {
+        return votes.equals(StageVotes.NONE)
+                ? ""
+                : "; later stages used " + Terminal.count(votes.kept(), "kept vote") + " and "
+                        + Terminal.count(votes.afresh(), "new one");
     }
 
     private int playOne(Path folder) {

@@ -3,6 +3,7 @@ package org.rouse.record;
 import static java.util.Comparator.comparingLong;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,6 +23,9 @@ import org.rouse.record.RecordLine.ShownSample;
  * their earliest time, and must otherwise be equal. The result depends only on the parts and their order.
  */
 public final class RecordMerge {
+    private static final Set<DeviceLine.Event> LOCKING = EnumSet.of(
+            DeviceLine.Event.LOCK, DeviceLine.Event.OFFER, DeviceLine.Event.UNLOCK, DeviceLine.Event.RETRACT);
+
     private final List<DeviceLine> devices = new ArrayList<>();
     private final Map<String, Attempt> attempts = new LinkedHashMap<>();
     private final Map<String, Map<Long, String>> numbers = new HashMap<>();
@@ -177,7 +181,17 @@ public final class RecordMerge {
         if (line.txn() != null || line.number() == 0 || line.event() == DeviceLine.Event.RESTORE) {
             return line.txn();
         }
-        return numbers.getOrDefault(line.device(), Map.of()).get(line.number());
+        String first = numbers.getOrDefault(line.device(), Map.of()).get(line.number());
+        // A lock that was kept for a stage is its commit's, but only that stage's follow-up may change anything under
+        // it.
+        for (String joiner : LOCKING.contains(line.event()) ? Set.<String>of() : sharedLocks.joinersOf(line)) {
+            Attempt attempt = attempts.get(joiner);
+            Attempt.Stage follows = attempt == null ? null : attempt.follows();
+            if (follows != null && follows.txn().equals(first)) {
+                return joiner;
+            }
+        }
+        return first;
     }
 
     private <T> List<T> sorted(Class<T> type, ToLongFunction<T> timeUs) {

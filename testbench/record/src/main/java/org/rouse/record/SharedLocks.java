@@ -18,6 +18,10 @@ final class SharedLocks {
                 .add(joined.txn());
     }
 
+    Set<String> joinersOf(DeviceLine line) {
+        return joiners.getOrDefault(new Part(line.device(), line.number()), Set.of());
+    }
+
     /** The lines name the transaction that their number was first given to. */
     void repeatIn(List<DeviceLine> lines) {
         if (joiners.isEmpty()) {
@@ -28,7 +32,7 @@ final class SharedLocks {
         for (DeviceLine line : once) {
             lines.add(line);
             if (line.event() == Event.LOCK || line.event() == Event.UNLOCK) {
-                for (String txn : joiners.getOrDefault(new Part(line.device(), line.number()), Set.of())) {
+                for (String txn : joinersOf(line)) {
                     if (!txn.equals(line.txn())) {
                         lines.add(line.joined(0, txn));
                     }

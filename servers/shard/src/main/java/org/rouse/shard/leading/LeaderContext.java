@@ -37,6 +37,7 @@ public final class LeaderContext {
     private final BatteryAdmission batteryAdmission;
     private final LeaderLag leaderLag;
     private final SuspendDetector suspendDetector;
+    private final RankClock rankClock;
     private final RecentVotes recentVotes = new RecentVotes(this);
     private final Quarantine quarantine = new Quarantine(this);
     private final DutyGuard duties;
@@ -75,6 +76,7 @@ public final class LeaderContext {
         this.batteryAdmission =
                 new BatteryAdmission(this::steadyUs, () -> state.plan().devices());
         this.leaderLag = new LeaderLag(this::steadyUs);
+        this.rankClock = new RankClock(loop::wallUs);
         this.suspendDetector = new SuspendDetector(this::steadyUs, loop::wallUs);
         this.trace = new Trace(building, loop, state);
         this.agenda = new LeaderTasks(loop, this::mayStart);
@@ -195,6 +197,10 @@ public final class LeaderContext {
 
     public RecentVotes recentVotes() {
         return recentVotes;
+    }
+
+    public RankClock rankClock() {
+        return rankClock;
     }
 
     public SuspendDetector suspendDetector() {

@@ -4,7 +4,7 @@ import java.util.Comparator;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 
-/** The one order in which all shards settle conflicts. Lesser goes first. Clock skew only makes it less fair. */
+/** The one order in which all shards settle conflicts. Lesser goes first. A branch has it by the {@link RankClock}. */
 public record Rank(long atUs, TxnId txn) implements Comparable<Rank> {
     private static final long SAFETY_HEAD_START_US = 30_000_000;
     private static final Comparator<Rank> ORDER = Comparator.comparingLong(Rank::atUs)

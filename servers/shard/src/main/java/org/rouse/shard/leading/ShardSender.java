@@ -110,6 +110,7 @@ public final class ShardSender {
             peer.clock.heard(
                     batch.getSentSteadyUs(), context.steadyUs(), knowsThisLeader ? batch.getLeastLagUs() : null);
         }
+        context.rankClock().heard(batch.getRankClockUs());
         peer.received = batch.getNumber();
         peer.term = batch.getTerm();
         peer.leader = node;
@@ -164,7 +165,8 @@ public final class ShardSender {
                 .setTerm(context.term())
                 .setNumber(++peer.sent)
                 .addAllMessages(peer.outbox);
-        next.setSentSteadyUs(context.steadyUs());
+        next.setSentSteadyUs(context.steadyUs())
+                .setRankClockUs(context.rankClock().nowUs());
         Long lagUs = peer.clock.leastLagUs(context.steadyUs());
         if (lagUs != null) {
             next.setLeastLagUs(lagUs).setLagTerm(peer.term);

@@ -376,11 +376,11 @@ final class Admission {
         return branch.rank.isBefore(other.rank) || overrules(branch, other);
     }
 
-    /** Whether it is a {@code safety} branch with its head start, and the other a lesser one. Its home's clock may differ from this one. */
+    /** Whether it is a {@code safety} branch with its head start, and the other a lesser one. */
     private boolean overrules(Branch branch, Branch other) {
         return branch.urgency == Urgency.SAFETY
                 && other.urgency != Urgency.SAFETY
-                && context.loop().wallUs() - branch.rank.atUs() >= Rank.headStartUs(Urgency.SAFETY) / 2;
+                && context.rankClock().nowUs() - branch.rank.atUs() >= Rank.headStartUs(Urgency.SAFETY) / 2;
     }
 
     /** A round that has woken devices is dear to repeat, and usually about to end. A slow log makes that end later. */

@@ -38,7 +38,12 @@ public final class Soak {
     private Soak() {}
 
     /** What a seed did, and each promise that it broke. A failure's first word names its kind. */
-    public record Verdict(long seed, List<String> failures, long commits, long aborts, long faults) {
+    public record Verdict(
+            long seed, List<String> failures, long commits, long aborts, long faults, StageVotes stageVotes) {
+        public Verdict(long seed, List<String> failures, long commits, long aborts, long faults) {
+            this(seed, failures, commits, aborts, faults, StageVotes.NONE);
+        }
+
         public boolean passed() {
             return failures.isEmpty();
         }
@@ -158,7 +163,8 @@ public final class Soak {
     public static Verdict verdict(long seed, List<String> failures, RunRecord record) {
         long commits = record.transactions().stream().filter(Attempt::committed).count();
         long faults = record.faults().stream().filter(fault -> !fault.healed()).count();
-        return new Verdict(seed, failures, commits, record.transactions().size() - commits, faults);
+        return new Verdict(
+                seed, failures, commits, record.transactions().size() - commits, faults, StageVotes.of(record));
     }
 
     /** What is thrown counts as a failure. */

@@ -19,13 +19,15 @@ public final class Sweep {
     private long commits;
     private long aborts;
     private long faults;
+    private StageVotes stageVotes = StageVotes.NONE;
 
     private Sweep(LongStream toPlay) {
         left = toPlay.iterator();
     }
 
     /** Sums over the seeds so far, and those that failed, in order. */
-    public record Totals(long seeds, long commits, long aborts, long faults, List<Long> failed) {}
+    public record Totals(
+            long seeds, long commits, long aborts, long faults, StageVotes stageVotes, List<Long> failed) {}
 
     /** {@code each} is given one verdict at a time, in no fixed order. */
     public static Totals run(long from, long seeds, int threads, Consumer<Soak.Verdict> each) {
@@ -67,6 +69,7 @@ public final class Sweep {
         commits += verdict.commits();
         aborts += verdict.aborts();
         faults += verdict.faults();
+        stageVotes = stageVotes.plus(verdict.stageVotes());
         if (!verdict.passed()) {
             failed.add(verdict.seed());
         }
@@ -75,6 +78,11 @@ public final class Sweep {
 
     private synchronized Totals totals() {
         return new Totals(
-                seeds, commits, aborts, faults, failed.stream().sorted().toList());
+                seeds,
+                commits,
+                aborts,
+                faults,
+                stageVotes,
+                failed.stream().sorted().toList());
     }
 }
