@@ -290,17 +290,22 @@ public final class BagFeeds {
 
     private void record(Feed.Builder feed, long sentUs) {
         long takenUs = context.steadyUs();
+        RecentWrites.Order order = RecentWrites.Order.LAST;
         for (BagChange.Builder change : feed.getChangesBuilderList()) {
             if (change.getTakenSteadyUs() != 0 && sentUs != 0) {
                 takenUs = sentAtUs(feed.getBuilding(), sentUs) - Math.max(0, sentUs - change.getTakenSteadyUs());
             }
-            change.clearTakenSteadyUs().clearSiteVersion();
+            if (change.getCameLate()) {
+                order = change.getUndated() ? RecentWrites.Order.UNKNOWN : RecentWrites.Order.BY_DATE;
+            }
+            change.clearTakenSteadyUs().clearSiteVersion().clearCameLate().clearUndated();
         }
         firings.watermarks.datedEarlyBy(feed.getBuilding(), peers.earlyByUs(feed.getBuilding()));
         // A change that its rules have yet to see must not share this earlier date.
         context.agenda().matchNow();
         feed.getChangesList()
                 .forEach(change -> firings.watermarks.datedLateBy(change.getBag(), change.getMayBeOlderMs()));
+        firings.recentWrites.nextFeedGoes(order);
         context.log().recordAsOf(takenUs, Fact.newBuilder().setFollowed(feed));
         context.agenda().matchNow();
         context.wakeups().signal(feed.getBuilding());

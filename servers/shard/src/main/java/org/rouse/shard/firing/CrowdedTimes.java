@@ -8,7 +8,7 @@ import org.rouse.shard.state.Lists;
 
 /**
  * The latest stretch of time in which a rule's matches go by the order of arrival. A change came late, and a bag with too many tuples to
- * keep steps of had changed meanwhile, so nothing shows which of those the change met.
+ * keep steps of had changed meanwhile, so nothing shows which of those the change met. Or {@link LateCommits} could not place it.
  */
 final class CrowdedTimes {
     private final List<LineHistory> tracks;
@@ -38,6 +38,11 @@ final class CrowdedTimes {
                         track -> track.bag().equals(bag) && track.isNews(track.look(sight.bags(), sight.match())))) {
             return false;
         }
+        return add(bag, atUs, nowUs);
+    }
+
+    /** The order of this bag's change among those between these times is unknown. False if that only extends the stretch. */
+    boolean add(String bag, long atUs, long nowUs) {
         boolean isNew = atUs > untilUs;
         fromUs = isNew ? atUs : Math.min(fromUs, atUs);
         lateBags = isNew ? List.of(bag) : lateBags;

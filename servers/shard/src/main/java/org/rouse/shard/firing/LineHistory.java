@@ -459,6 +459,14 @@ final class LineHistory {
         unlogged++;
     }
 
+    /** Drops the steps after this time, but for the first of all. */
+    void forgetAfter(long atUs) {
+        while (steps.size() > 1 && last().atUs > atUs) {
+            steps.remove(steps.size() - 1);
+        }
+        unlogged = steps.size();
+    }
+
     void forgetBefore(long atUs) {
         while (steps.size() > 1 && steps.get(1).atUs <= atUs) {
             steps.remove(0);
@@ -514,7 +522,7 @@ final class LineHistory {
                 .toList();
     }
 
-    private static Pattern patternOf(Line.Seek line) {
+    static Pattern patternOf(Line.Seek line) {
         return new Pattern(line.fields().stream().map(Line.Field::condition).toList());
     }
 }

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import org.rouse.shard.firing.AmbiguousMatches.Takeover;
 import org.rouse.shard.firing.LineHistory.Step;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.RulePast;
+import org.rouse.shard.state.Lists;
 import org.rouse.tuples.DeviceTupleIds;
 
 /**
@@ -345,6 +347,43 @@ final class MatchTimeline {
         return fromUs;
     }
 
+    /** Whether it has all that {@link #redo} needs for a commit of this date, which precedes a write at {@code nextUs}. */
+    boolean canRedo(String bag, long atUs, long nextUs) {
+        return tracks.isEmpty()
+                ? horizonUs < nextUs
+                : !Lists.any(
+                        tracks,
+                        track -> track.bag().equals(bag)
+                                && (track.steps().get(0).atUs() >= nextUs
+                                        || track.hasAny(step -> step.atUs() > atUs && step.isUnobserved())));
+    }
+
+    /** Works the matches out again from the first of these times, since the bag has turned out to have shown other tuples at them. */
+    void redo(String bag, NavigableSet<Long> times, LongFunction<Bags> bagsAt, Matcher.@Nullable Solution match) {
+        long fromUs = Math.max(times.first(), horizonUs);
+        for (LineHistory track : tracks) {
+            if (track.bag().equals(bag)) {
+                track.forgetAfter(times.first());
+                for (long atUs : times) {
+                    Step seen = track.look(bagsAt.apply(atUs), match);
+                    if (track.isNews(seen)) {
+                        track.add(seen.dated(Math.max(atUs, track.last().atUs() + 1), false));
+                        newestUs = Math.max(newestUs, track.last().atUs());
+                    }
+                }
+            }
+        }
+        if (!tracks.isEmpty()) {
+            derive(fromUs);
+            return;
+        }
+        reopen(fromUs);
+        for (long atUs : times) {
+            extend(Math.max(atUs, fromUs), truth.in(bagsAt.apply(atUs)));
+        }
+        newestUs = Math.max(newestUs, times.last());
+    }
+
     /** Drops what no late step can change any more, and what there is no room for. What comes after {@code neededUs} is kept while there is room. */
     void forgetOld(long neededUs) {
         if (!tracks.isEmpty()) {
@@ -354,7 +393,8 @@ final class MatchTimeline {
         findHorizon();
         Match current = current();
         if (tracks.isEmpty()) {
-            horizonUs = current != null ? current.beginUs : newestUs;
+            long spareUs = Math.min(neededUs, current != null ? current.beginUs : newestUs);
+            horizonUs = Math.max(horizonUs, Math.max(spareUs, crowdedUs()));
         }
         if (horizonUs == beforeUs) {
             return;
@@ -518,12 +558,16 @@ final class MatchTimeline {
         return null;
     }
 
-    private void derive(long fromUs) {
+    private void reopen(long fromUs) {
         matches.removeIf(match -> match.beginUs >= fromUs);
         Match last = matches.isEmpty() ? null : matches.get(matches.size() - 1);
         if (last != null && last.endUs >= fromUs) {
             matches.set(matches.size() - 1, new Match(last.beginUs, OPEN, last.events));
         }
+    }
+
+    private void derive(long fromUs) {
+        reopen(fromUs);
         NavigableSet<Long> times = new TreeSet<>(cuts.tailSet(fromUs));
         times.addAll(truth.times(fromUs, OPEN));
         times.forEach(atUs -> extend(atUs, truth.presumed(atUs)));

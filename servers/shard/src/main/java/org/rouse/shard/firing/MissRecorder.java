@@ -204,9 +204,11 @@ final class MissRecorder {
         boolean isToldAlready =
                 !timeline.crowdedTimes.lateWithin(match.endUs(), match.endUs()).isEmpty();
         if (!isToldAlready && (needsRecord || failures.callsAPerson(rule))) {
-            boolean isSure = isSure(match);
-            List<String> unheard =
-                    isSure && surelyBegan(match) ? List.of() : bagsOf(track -> track.isUnheardAt(match.endUs()));
+            List<String> bridges = trigger.lateCommits.mayBridge();
+            boolean isSure = bridges.isEmpty() && isSure(match);
+            List<String> unheard = !bridges.isEmpty() || (isSure && surelyBegan(match))
+                    ? bridges
+                    : bagsOf(track -> track.isUnheardAt(match.endUs()));
             if (!unheard.isEmpty() && stage == Stage.MAY_WAIT && inquiries.awaitsVerdict(match.beginUs(), unheard)) {
                 return false;
             }

@@ -61,6 +61,14 @@ final class WhenTruth {
         return solve(atUs, Map.of(), NO_LINE, NO_LINE);
     }
 
+    /** The same by these bags. */
+    @Nullable
+    List<Effect.Take> in(Bags bags) {
+        return Matcher.solve(when, Map.of(), bags) instanceof Matcher.Solution solution
+                ? MatchTimeline.eventsIn(solution.effects())
+                : null;
+    }
+
     boolean holds(long atUs, Predicate<LineHistory> unknown) {
         return solve(atUs, Map.of(), unknown, NO_LINE) != null;
     }

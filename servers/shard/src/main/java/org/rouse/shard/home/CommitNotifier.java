@@ -75,10 +75,7 @@ public final class CommitNotifier {
                                     .flatMap(earlier -> unheard(earlier.getTxn(), branch.building))
                                     .anyMatch(CommitNotifier::involvesTimings));
                 }
-                if (branch.progress.getWatchedWritesCount() > 0
-                        || owner.cascade().orElse(0) > 0) {
-                    delivery.addOrigins(origin(txn, owner));
-                }
+                delivery.addOrigins(origin(txn, owner));
                 if (decided.hasSpread() && branch.progress.getWatchedWritesCount() > 0) {
                     delivery.addSpreads(decided.getSpread());
                 }

@@ -74,6 +74,7 @@ public final class Proposals {
     }
 
     private @Nullable Long asOfUs;
+    private boolean isAShare;
 
     Proposals(LeaderContext context, Proposer proposer, IntSupplier clusterVersion, ShardState.Listener listener) {
         this.context = context;
@@ -102,6 +103,7 @@ public final class Proposals {
     /** For news of something that happened at this earlier time of the steady clock. */
     public void recordAsOf(long steadyUs, Fact.Builder fact) {
         asOfUs = Math.min(steadyUs, context.steadyUs());
+        isAShare = fact.hasResolved();
         try {
             record(fact);
         } finally {
@@ -112,6 +114,11 @@ public final class Proposals {
     /** While a fact is being applied: when it really happened, or null if it is happening now. */
     public @Nullable Long asOfUs() {
         return asOfUs;
+    }
+
+    /** The same, if the fact is the share of another building's commit. */
+    public @Nullable Long shareDecidedUs() {
+        return isAShare ? asOfUs : null;
     }
 
     /** For a fact that nobody is waiting for: it shares an entry with the next that somebody is. */

@@ -1,5 +1,6 @@
 package org.rouse.shard.participant;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayDeque;
@@ -130,9 +131,12 @@ final class BranchEndings {
 
                 resolved.setDecidedSteadyUs(branch.decidedUs);
             }
+            long preparedUs =
+                    requireNonNull(context.state().prepared(branch.txn)).getSteadyUs();
+            long decidedUs = requireNonNullElse(branch.decidedUs, context.steadyUs());
             context.log()
                     .recordAsOf(
-                            requireNonNullElse(branch.decidedUs, context.steadyUs()),
+                            preparedUs == 0 ? decidedUs : Math.max(decidedUs, preparedUs),
                             Fact.newBuilder().setResolved(resolved));
         }
         parts.charge(branch, commit);

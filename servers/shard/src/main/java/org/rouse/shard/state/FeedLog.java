@@ -22,6 +22,8 @@ public final class FeedLog {
     private long keptBytes;
     private long takenUs;
     private int mayBeOlderMs;
+    private boolean comesLate;
+    private boolean isUndated;
     /** The cursor of each bag's last change that no new epoch or restore made. */
     private final Map<String, Long> lastNews = new TreeMap<>();
     /** Any bag may have had news up to this cursor, since none is noted before cluster version 4. */
@@ -55,6 +57,8 @@ public final class FeedLog {
                 .setBag(bag)
                 .setTakenSteadyUs(takenUs)
                 .setMayBeOlderMs(mayBeOlderMs)
+                .setCameLate(comesLate)
+                .setUndated(isUndated)
                 .build());
     }
 
@@ -68,7 +72,15 @@ public final class FeedLog {
         mayBeOlderMs = byMs;
     }
 
+    /** The commit of this fact may have been decided before changes that the feed already has. */
+    void comesLate(boolean undated) {
+        comesLate = true;
+        isUndated = undated;
+    }
+
     void endFact(boolean isNews) {
+        comesLate = false;
+        isUndated = false;
         takenUs = 0;
         mayBeOlderMs = 0;
         if (changes.isEmpty() || changes.getLast().getCursor() <= cursor) {

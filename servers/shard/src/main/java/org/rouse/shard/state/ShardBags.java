@@ -1,5 +1,6 @@
 package org.rouse.shard.state;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -14,7 +15,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.rules.matching.Bags;
+import org.rouse.rules.matching.Effect;
 import org.rouse.shard.proto.BagChange;
+import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Pattern;
@@ -40,6 +43,7 @@ public final class ShardBags implements Bags {
     private int mostIndexes = IndexedBag.MOST_INDEXES;
     Set<String> exported = Set.of();
     private final ChangedBags changed = new ChangedBags();
+    private final List<Effect> written = new ArrayList<>();
     private final Map<String, Map<String, Integer>> gaps = new HashMap<>();
     /** Before version 3 a gap goes with the bag's next change. One of its own would move cursors that other shards have logged. */
     final Set<String> untoldGaps = new TreeSet<>();
@@ -183,6 +187,9 @@ public final class ShardBags implements Bags {
         if (bag != null) {
             bag.add(entry);
             grow(entry.tuple().heapBytes());
+            if (!DeviceTupleIds.isSampled(entry.id())) {
+                written.add(new Effect.Put(name, entry, false));
+            }
             changed.add(name);
             if (exported.contains(name)) {
                 export(name, BagChange.newBuilder().addAdded(Protos.data(entry)));
@@ -198,6 +205,9 @@ public final class ShardBags implements Bags {
         Entry removed = bag == null ? null : bag.remove(id);
         if (removed != null) {
             grow(-removed.tuple().heapBytes());
+            if (!DeviceTupleIds.isSampled(id)) {
+                written.add(new Effect.Take(name, removed));
+            }
             changed.add(name);
             if (exported.contains(name)) {
                 export(name, BagChange.newBuilder().addRemoved(id));
@@ -248,6 +258,14 @@ public final class ShardBags implements Bags {
         feed.endFact(isNews);
         changed.forEach(onChange);
         changed.clear();
+        written.clear();
+    }
+
+    /** While a fact is being applied: what it has put into this bag and taken out, apart from readings and events. */
+    public List<Effect> written(String name) {
+        return written.isEmpty()
+                ? List.of()
+                : written.stream().filter(write -> write.bag().equals(name)).toList();
     }
 
     private void export(String name, BagChange.Builder change) {

@@ -134,6 +134,11 @@ final class TransactionFacts {
             long decidedUs =
                     resolved.getDecidedSteadyUs() != 0 ? resolved.getDecidedSteadyUs() : resolved.getSteadyUs();
             dateChanges(state, decidedUs);
+            boolean isUndated = resolved.getDecidedSteadyUs() == 0;
+            if (prepared.getSteadyUs() != 0
+                    && isOvertaken(state, prepared, isUndated ? prepared.getSteadyUs() : decidedUs)) {
+                state.shardBags.feed().comesLate(isUndated);
+            }
             WithheldCommands withheld = new WithheldCommands(state, prepared, resolved.getWithheldList());
             List<Op> ops = withheld.rest();
             Latches.note(
@@ -175,6 +180,17 @@ final class TransactionFacts {
                 StageTimings.promise(state, prepared.getTxn(), resolved.getTimingsList());
             }
         }
+    }
+
+    /** Whether a store bag that the share writes has changed since this time. */
+    private static boolean isOvertaken(ShardState state, Prepared share, long sinceUs) {
+        return Lists.any(share.getOpsList(), op -> {
+            OperatorNotes.Change last = state.notes.lastChange(op.getBag());
+            return last != null
+                    && last.steadyUs() > sinceUs
+                    && Ops.writes(op)
+                    && state.plan.stores().contains(op.getBag());
+        });
     }
 
     static void settle(ShardState state, Settled settled) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.gateway.Protocol;
 import org.rouse.record.Attempt;
@@ -61,12 +60,7 @@ public final class FaultSearch {
 
     /** Stops at the seed's first run that fails. Each failure names its run. */
     public static Soak.Verdict run(Mode mode, long seed) {
-        return run(mode, seed, run -> true);
-    }
-
-    /** The same for some of the seed's runs. */
-    static Soak.Verdict run(Mode mode, long seed, IntPredicate runs) {
-        return Soak.caught(seed, () -> new FaultSearch(mode, seed).play(runs));
+        return Soak.caught(seed, () -> new FaultSearch(mode, seed).playAll());
     }
 
     /** Plays one run again, tells of each message and blow, and writes the scenario and the record to the folder. */
@@ -79,15 +73,12 @@ public final class FaultSearch {
         return search.judge(search.ambushes.get(run), out, trace);
     }
 
-    private Soak.Verdict play(IntPredicate runs) {
+    private Soak.Verdict playAll() {
         long commits = 0;
         long aborts = 0;
         long faults = 0;
         List<String> failures = new ArrayList<>();
         for (int run = 0; run < ambushes.size() && failures.isEmpty(); run++) {
-            if (!runs.test(run)) {
-                continue;
-            }
             Soak.Verdict verdict = judge(ambushes.get(run), null, line -> {});
             commits += verdict.commits();
             aborts += verdict.aborts();
