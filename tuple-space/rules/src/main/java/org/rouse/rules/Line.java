@@ -45,6 +45,11 @@ public sealed interface Line {
                 : this;
     }
 
+    /** Whether it is a command that ends in {@code if able}. */
+    default boolean ifAble() {
+        return false;
+    }
+
     default boolean is(Verb verb) {
         return this instanceof Seek seek && seek.verb() == verb;
     }
@@ -95,6 +100,7 @@ public sealed interface Line {
      * @param stage how often {@code then} stands above it
      * @param owner whose hold it makes or ends; empty for a {@code put}, and where no {@code as} has been written or implied
      * @param underHolds whether its transaction may commit while a hold keeps its output at another value
+     * @param ifAble whether its transaction may commit without its device, and owe it the command
      */
     record Put(
             Write write,
@@ -103,7 +109,8 @@ public sealed interface Line {
             Duration lasts,
             int stage,
             String owner,
-            boolean underHolds)
+            boolean underHolds,
+            boolean ifAble)
             implements Line {
         public Put {
             fields = List.copyOf(fields);
@@ -114,23 +121,27 @@ public sealed interface Line {
         }
 
         public Put(Write write, String bag, List<Expression> fields, Duration lasts, int stage, String owner) {
-            this(write, bag, fields, lasts, stage, owner, false);
+            this(write, bag, fields, lasts, stage, owner, false, false);
         }
 
         public Put underHolds(boolean may) {
-            return new Put(write, bag, fields, lasts, stage, owner, may);
+            return new Put(write, bag, fields, lasts, stage, owner, may, ifAble);
+        }
+
+        public Put ifAble(boolean may) {
+            return new Put(write, bag, fields, lasts, stage, owner, underHolds, may);
         }
 
         public Put inStage(int otherStage) {
-            return new Put(write, bag, fields, lasts, otherStage, owner, underHolds);
+            return new Put(write, bag, fields, lasts, otherStage, owner, underHolds, ifAble);
         }
 
         public Put withFields(List<Expression> otherFields) {
-            return new Put(write, bag, otherFields, lasts, stage, owner, underHolds);
+            return new Put(write, bag, otherFields, lasts, stage, owner, underHolds, ifAble);
         }
 
         public Put as(String otherOwner) {
-            return new Put(write, bag, fields, lasts, stage, otherOwner, underHolds);
+            return new Put(write, bag, fields, lasts, stage, otherOwner, underHolds, ifAble);
         }
 
         /** Whether it is a {@code hold} or a {@code release}. */
@@ -145,7 +156,7 @@ public sealed interface Line {
 
         @Override
         public Put on(String otherBag) {
-            return new Put(write, otherBag, fields, lasts, stage, owner, underHolds);
+            return new Put(write, otherBag, fields, lasts, stage, owner, underHolds, ifAble);
         }
     }
 

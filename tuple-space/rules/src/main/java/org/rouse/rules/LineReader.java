@@ -62,9 +62,15 @@ final class LineReader {
         }
         if (line instanceof RuleParser.PutLineContext put) {
             return new Line.Put(put.NAME().getText().intern(), values.all(fewEnough(put.value())))
-                    .underHolds(put.under() != null);
+                    .underHolds(isUnderHolds(put.ending()))
+                    .ifAble(isIfAble(put.ending()));
         }
         if (line instanceof RuleParser.HoldLineContext hold) {
+            if (hold.duration() != null && isIfAble(hold.ending())) {
+                throw new SyntaxException(
+                        number,
+                        "a timed hold cannot wait for its device to return; leave out if able, or leave out for and end the hold with a release");
+            }
             return new Line.Put(
                     Line.Write.HOLD,
                     hold.NAME().getText(),
@@ -72,7 +78,8 @@ final class LineReader {
                     lasts(hold.duration()),
                     0,
                     owner(hold.owner()),
-                    hold.under() != null);
+                    isUnderHolds(hold.ending()),
+ isIfAble(hold.ending()));
         }
         if (line instanceof RuleParser.ReleaseLineContext release) {
             return new Line.Put(
@@ -81,7 +88,9 @@ final class LineReader {
                     List.of(values.one(release.value())),
                     Duration.ZERO,
                     0,
-                    owner(release.owner()));
+                    owner(release.owner()),
+ false,
+ release.IF_ABLE() != null);
         }
         if (line instanceof RuleParser.AlarmLineContext alarm) {
             return alarm(alarm.told());
@@ -98,6 +107,14 @@ final class LineReader {
             }
         }
         return new Line.Put(Names.ALARMS, fields);
+    }
+
+    private static boolean isUnderHolds(RuleParser.@Nullable EndingContext ending) {
+        return ending != null && ending.under() != null;
+    }
+
+    private static boolean isIfAble(RuleParser.@Nullable EndingContext ending) {
+        return ending != null && ending.IF_ABLE() != null;
     }
 
     private static String owner(RuleParser.@Nullable OwnerContext written) {
@@ -124,7 +141,11 @@ final class LineReader {
         if (!quantified && Glob.isGlob(bag)) {
             throw Scope.misplacedGlob(bag, number);
         }
-        if (seek.under() != null && (verb == Line.Verb.GET || verb == Line.Verb.DROP)) {
+        if (isIfAble(seek.ending())) {
+            throw new SyntaxException(
+                    number, "if able is for put, hold and release; to do without a sensor, write rd any or an or line");
+        }
+        if (isUnderHolds(seek.ending()) && (verb == Line.Verb.GET || verb == Line.Verb.DROP)) {
             throw new SyntaxException(number, "under holds is for a line that reads or commands an actuator");
         }
         onClock = bag.equals(Names.CLOCK);
@@ -133,7 +154,7 @@ final class LineReader {
                 seek.bag.getType() == RuleLexer.ANY_OF ? Line.Verb.OR : verb,
                 bag.equals(Names.HEALTH) ? healthOf(fields.get(0)) : bag,
                 fields,
-                seek.under() != null);
+                isUnderHolds(seek.ending()));
     }
 
     /** The share of the bag {@code health} that has the device, whose name may still hold placeholders. */

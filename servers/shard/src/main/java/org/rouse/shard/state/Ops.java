@@ -105,7 +105,8 @@ public final class Ops {
                 Duration.ofMillis(op.getLastsMs()),
                 0,
                 op.getOwner(),
-                op.getUnderHolds());
+                op.getUnderHolds(),
+                op.getIfAble());
     }
 
     public static Effect effect(Op op, Plan plan) {
