@@ -238,11 +238,14 @@ final class InspectionRoutes {
                 && parts.stream().allMatch(part -> part.getReleased() || part.getActedUs() != 0);
         List<String> dropped = whole.getDroppedList().stream().distinct().toList();
         List<String> superseded = whole.getSupersededList().stream().distinct().toList();
+        List<String> leftOut = whole.getLeftOutList().stream().distinct().toList();
         List<String> apart = whole.getApartList().stream().distinct().toList();
         return whole.clearApart()
                 .addAllApart(apart)
                 .clearDropped()
                 .addAllDropped(dropped)
+                .clearLeftOut()
+                .addAllLeftOut(leftOut)
                 .clearSuperseded()
                 .addAllSuperseded(superseded)
                 .setDoneUs(

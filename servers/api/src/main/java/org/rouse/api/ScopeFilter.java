@@ -253,6 +253,8 @@ final class ScopeFilter {
                         .addAllParts(parts)
                         .clearDropped()
                         .addAllDropped(covered(row.getDroppedList()))
+                        .clearLeftOut()
+                        .addAllLeftOut(covered(row.getLeftOutList()))
                         .clearSuperseded()
                         .addAllSuperseded(covered(row.getSupersededList()))
                         .clearApart()

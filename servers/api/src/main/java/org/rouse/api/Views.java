@@ -27,6 +27,7 @@ import org.rouse.messages.proto.Shelving;
 import org.rouse.messages.proto.TupleData;
 import org.rouse.messages.proto.ValueData;
 import org.rouse.messages.proto.Verb;
+import org.rouse.rules.AbleLines;
 import org.rouse.rules.Severity;
 import org.rouse.site.Place;
 
@@ -42,7 +43,7 @@ final class Views {
                 .collect(Collectors.toSet());
         JsonWriter.objects(json, "parts", answer.getPartsList(), part -> {
             json.writeStringField("device", part.getDevice());
-            json.writeStringField("state", Protos.word(part.getState()));
+            json.writeStringField("state", Protos.word(part.getState()).replace('_', '-'));
             if (unvoted.contains(part.getDevice())) {
                 json.writeBooleanField("no_vote", true);
             }
@@ -59,6 +60,9 @@ final class Views {
             json.writeStringField("rule", decision.getRule());
         } else if (decision.hasFollows()) {
             json.writeStringField("follows", Protos.text(decision.getFollows().getTxn()));
+            if (AbleLines.isOwed(decision.getFollows().getNumber())) {
+                json.writeBooleanField("was_left_out", true);
+            }
         } else {
             json.writeStringField("key", decision.getKey());
         }
@@ -100,8 +104,14 @@ final class Views {
         JsonWriter.objects(json, "ops", decision.getOpsList(), op -> {
             json.writeStringField("op", Protos.word(op.getVerb()));
             json.writeStringField("bag", op.getBag());
-            if (op.getStage() > 0) {
-                json.writeNumberField("stage", op.getStage());
+            if (AbleLines.writtenStage(op.getStage()) > 0) {
+                json.writeNumberField("stage", AbleLines.writtenStage(op.getStage()));
+            }
+            if (op.getIfAble()) {
+                json.writeBooleanField("if_able", true);
+            }
+            if (!op.getLeftOut().isEmpty()) {
+                json.writeStringField("left_out", op.getLeftOut());
             }
             if (op.getNoVote()) {
                 json.writeBooleanField("no_vote", true);

@@ -1157,6 +1157,7 @@ components:
         parts: {type: array, items: {$ref: "#/components/schemas/TimelinePart"}}
         dropped: {type: array, items: {type: string}}
         superseded: {type: array, items: {type: string}}
+        left_out: {type: array, items: {type: string}}
         apart: {type: array, items: {type: string}, description: A sentence for each part that did not stand together with a timed hold of its stage.}
     TimelinePart:
       type: object
@@ -1236,6 +1237,7 @@ components:
         missing: {type: array, items: {type: string}, description: "Only of a look-up: the buildings that are out of reach, where the key may have another answer."}
         rule: {type: string, description: A firing has this in place of a key.}
         follows: {type: string, description: "In place of both: the commit whose lines after `then` this carries out."}
+        was_left_out: {type: boolean, description: "Only if true: this follow-up delivers what that commit left out."}
         building: {type: string}
         txn: {type: string, nullable: true}
         reason: {type: string, nullable: true, description: "nok, unreachable, deadline, budget, failover, invalid, overload, missed, superseded or watching."}
@@ -1266,6 +1268,8 @@ components:
         for_ms: {type: integer, format: int64, description: Of a timed hold.}
         preempts: {type: boolean, description: Of a release that has no line. A safety put has ended this lower hold.}
         no_vote: {type: boolean, description: "Only of a device over MQTT, which is not asked before a commit."}
+        if_able: {type: boolean, description: "Only if true: its line ends in `if able`."}
+        left_out: {type: string, description: "With that, the health for which its device was not asked. A follow-up delivers the command later."}
         ends_nothing: {type: boolean, description: Of a release whose owner had no hold at its priority.}
         held_by:
           type: object
@@ -1279,7 +1283,7 @@ components:
       required: [device, state]
       properties:
         device: {type: string}
-        state: {type: string, enum: [pending, applied, overdue, dropped, superseded]}
+        state: {type: string, enum: [pending, applied, overdue, dropped, superseded, left-out]}
         no_vote: {type: boolean, description: "Only of a device over MQTT, which is not asked before a commit."}
         apart: {type: string, description: "Only if the part did not stand together with a timed hold of its stage, or may not have. It says why."}
     Tuple:

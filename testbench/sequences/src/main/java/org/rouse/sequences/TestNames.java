@@ -43,6 +43,7 @@ final class TestNames {
             "throttled",
             "overflow",
             "hold-ended",
+            "left-out",
             "dropped",
             "exempted",
             "withheld",

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outcome {@code committed}, {@code aborted} or {@code refused}; from a look-up, {@code unknown} while it runs
  * @param follows of a follow-up, which has neither key nor rule: the commit whose lines after {@code then} it carries out
+ * @param wasLeftOut of a follow-up: it delivers what that commit left out
  * @param bag the one that is to blame
  * @param latchedBy of an abort: the {@code safety} commits whose latches stopped it; see {@link Transaction#resetting}
  * @param mayBeRepeat of a rule's commit: its match cannot be told from the one that committed before
@@ -25,6 +26,7 @@ public record Answer(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String key,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String rule,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String follows,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wasLeftOut,
         String building,
         @Nullable String txn,
         @Nullable String reason,
@@ -60,6 +62,7 @@ public record Answer(
      * @param endsNothing of a release whose owner had no hold at its priority
      * @param heldBy the hold that kept the output at another value, or that keeps it after a release
      * @param noVote its device is reached over MQTT, and was not asked before the commit
+     * @param leftOut of a command that says {@code if able}: the health for which its device was not asked
      */
     public record Op(
             String op,
@@ -85,7 +88,11 @@ public record Answer(
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             Holder heldBy,
 
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noVote) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noVote,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ifAble,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String leftOut) {
         public Op {
             tuple = Bag.decimals(tuple);
         }
@@ -99,7 +106,7 @@ public record Answer(
     }
 
     /**
-     * A device's part, whose state is {@code pending} or {@code overdue}, and in the end {@code applied}, {@code dropped} or {@code superseded}.
+     * A device's part, whose state is {@code pending} or {@code overdue}, and in the end {@code applied}, {@code dropped}, {@code superseded} or {@code left-out}.
      *
      * @param apart why it did not stand together with a timed hold of its stage, or may not have
      * @param noVote as in {@link Op}

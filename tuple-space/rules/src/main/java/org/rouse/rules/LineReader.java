@@ -79,7 +79,7 @@ final class LineReader {
                     0,
                     owner(hold.owner()),
                     isUnderHolds(hold.ending()),
- isIfAble(hold.ending()));
+                    isIfAble(hold.ending()));
         }
         if (line instanceof RuleParser.ReleaseLineContext release) {
             return new Line.Put(
@@ -89,8 +89,8 @@ final class LineReader {
                     Duration.ZERO,
                     0,
                     owner(release.owner()),
- false,
- release.IF_ABLE() != null);
+                    false,
+                    release.IF_ABLE() != null);
         }
         if (line instanceof RuleParser.AlarmLineContext alarm) {
             return alarm(alarm.told());

@@ -39,6 +39,9 @@ final class LoopLines {
         if (line instanceof Line.Put put && (put.claims() || put.stage() > 0 || bag.equals(Names.ALARMS))) {
             return "a loop has no hold, release, then or alarm; write a rule without every for that part";
         }
+        if (line.ifAble()) {
+            return "a loop has no if able; let it read health, or write a rule without every for that part";
+        }
         boolean takes = line.is(Line.Verb.GET) || line.is(Line.Verb.DROP);
         return takes && (inWhen || inventory.device(bag) != null)
                 ? "a loop takes tuples only in do, and only from store bags"

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.rouse.rules.AbleLines;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
@@ -65,6 +66,9 @@ final class RuleCheck {
             mistakes.add(
                     file, number, "under holds", () -> bag + ": under holds is for a line that commands an actuator");
         }
+        if (line instanceof Line.Put put && put.ifAble() && !mayLast(put)) {
+            mistakes.add(file, number, "if able", () -> bag + ": " + AbleLines.ONLY_LASTING);
+        }
         if (line instanceof Line.Put put && when.stream().anyMatch(trigger -> canFeed(put, trigger))) {
             warnings.add(
                     file,
@@ -83,6 +87,12 @@ final class RuleCheck {
                 mistakes.add(file, number, objection, () -> line.bag() + ": " + objection);
             }
         });
+    }
+
+    private boolean mayLast(Line.Put put) {
+        SiteDevice device = inventory.device(put.bag());
+        Point point = device == null ? null : device.point(String.valueOf(pointNamedBy(put)));
+        return mayBeAnActuator(put) && (point == null || !point.momentary());
     }
 
     private boolean mayBeAnActuator(Line.Put put) {

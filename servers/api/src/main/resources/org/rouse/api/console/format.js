@@ -69,6 +69,7 @@ export const verdict = ({outcome, txn, reason, bag, detail}) =>
 
 export const opText = ({held_by: holder, ...op}) => joined(
   op.stage && 'then ', `${op.op} ${op.bag}`, op.tuple?.length && ` ${tuple(op.tuple)}`, op.for_ms && ` for ${written(op.for_ms)}`,
-  op.owner && ` as ${op.owner}`, op.priority && ` at the priority ${op.priority}`, op.no_vote && ', with no vote', op.preempts && ', for the safety put',
+  op.owner && ` as ${op.owner}`, op.if_able && ' if able', op.priority && ` at the priority ${op.priority}`,
+  op.left_out && `, left out (${op.left_out})`, op.no_vote && ', with no vote', op.preempts && ', for the safety put',
   op.ends_nothing && ', which found no such hold and released nothing',
   holder && joined(`, but the output stays held at ${literal(holder.value)}`, holder.owner && ` by ${holder.owner}`, ` at the priority ${holder.priority}`));

@@ -35,7 +35,7 @@ export function drawTimeline(txn) {
       txn.decided_us !== null && ` and was decided after ${after(txn.decided_us)}`, txn.reason && `: ${txn.reason}`, '.',
       txn.set_off_us !== null && txn.begun_us - txn.set_off_us >= 1000
         && ` It had been set off ${between(txn.set_off_us, txn.begun_us)} before it began.`,
-      ['dropped', 'superseded'].flatMap(state => (txn[state] ?? []).flatMap(bag => [' Its part on ', link('why', bag), ' was ', badge(state), '.'])),
+      ['dropped', 'superseded', 'left-out'].flatMap(state => (txn[state.replace('-', '_')] ?? []).flatMap(bag => [' Its part on ', link('why', bag), ' was ', badge(state), '.'])),
       (txn.apart ?? []).map(sentence => ` ${sentence}`),
       txn.parts.length > MOST_ROWS && ` These are the first ${MOST_ROWS} of its ${txn.parts.length} parts.`),
     table([

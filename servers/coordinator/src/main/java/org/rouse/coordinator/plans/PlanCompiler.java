@@ -29,6 +29,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.SafetyRule;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.messages.proto.Unit;
+import org.rouse.rules.AbleLines;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.PairedHolds;
@@ -284,6 +285,9 @@ public final class PlanCompiler {
             }
             if (TiedLines.readsUnderHolds(rule.lines())) {
                 plan(home).setReadsUnderHolds(true);
+            }
+            if (AbleLines.areIn(rule.lines())) {
+                plan(home).setHasIfAble(true);
             }
             if (PairedHolds.objection(rule) != null) {
                 plan(home).setMayEndApart(true);

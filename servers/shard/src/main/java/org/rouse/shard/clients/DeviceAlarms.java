@@ -28,9 +28,11 @@ import org.rouse.shard.proto.CellOutage;
 import org.rouse.shard.proto.FormerGateway;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Served;
+import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.AlarmPolicies;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
+import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.SafetyNeeds;
 
 /** The alarms about cells, devices, and the safety rules that need them. Trouble with a whole cell is one alarm. */
@@ -79,6 +81,17 @@ final class DeviceAlarms {
                         served.getSinceWallUs()));
             }
             troubled.forEach(device -> alarms.addAll(ofDevice(device)));
+        }
+        for (String device : context.state().staged().leftOutDevices()) {
+            List<StagedPart> owed = LeftOut.owedTo(context.state(), device);
+            if (!owed.isEmpty()) {
+                alarms.add(alarm(
+                        "left-out",
+                        device,
+                        DeviceStory.owed(context.state(), owed.get(owed.size() - 1))
+                                + (owed.size() > 1 ? " (and " + (owed.size() - 1) + " more)" : ""),
+                        owed.get(0).getSinceSteadyUs()));
+            }
         }
         context.batteryAdmission()
                 .overspending()

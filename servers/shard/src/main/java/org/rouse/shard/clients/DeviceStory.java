@@ -11,8 +11,11 @@ import org.rouse.rules.Fitness;
 import org.rouse.shard.inspect.HoldRows;
 import org.rouse.shard.inspect.LatchRows;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
+import org.rouse.shard.state.LeftOut;
+import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Tuple;
 
 /** What a person needs to know of a device besides its bag, which shows neither its health nor its holds. */
@@ -47,7 +50,18 @@ final class DeviceStory {
                 .values()
                 .forEach(part -> facts.add("Its part of " + Protos.text(part.getTxn()) + " has been pending for "
                         + seconds(context.steadyUs() - part.getSinceSteadyUs()) + "."));
+        LeftOut.owedTo(context.state(), device.getName())
+                .forEach(part -> facts.add("It is owed a command: " + owed(context.state(), part) + "."));
         return facts;
+    }
+
+    /** A part that was left out, and what keeps it from the device. */
+    static String owed(ShardState state, StagedPart part) {
+        Fitness absence = LeftOut.absence(state, part.getBag());
+        return Protos.text(part.getStage().getTxn()) + " went ahead without '" + LeftOut.words(part) + "', which "
+                + (absence == null
+                        ? "could not be delivered yet; the device's history says why"
+                        : "is delivered when the device returns; its health is " + absence);
     }
 
     static String held(HoldRow hold, long nowUs) {

@@ -29,6 +29,7 @@ import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.AlarmPolicies;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.LeftOut;
 
 /** A leader's counts, and the conditions that it notices. */
 public final class LeaderHealth {
@@ -113,7 +114,7 @@ public final class LeaderHealth {
 
     private List<StagedPart> waiting() {
         return context.state().staged().all().stream()
-                .filter(part -> part.getOpsCount() > 0)
+                .filter(part -> part.getOpsCount() > 0 && !LeftOut.is(part))
                 .toList();
     }
 

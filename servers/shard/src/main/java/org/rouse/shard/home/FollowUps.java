@@ -166,7 +166,7 @@ public final class FollowUps {
     private void carryOn(TxnId txn) {
         for (StagedPart part : context.state().staged().of(txn)) {
             if (!part.getSuperseded().isEmpty()) {
-                recordSuperseded(part);
+                recordSuperseded(home, part);
             }
         }
         if (!context.state().staged().transactions().contains(txn)
@@ -296,7 +296,8 @@ public final class FollowUps {
                 null);
     }
 
-    private void recordSuperseded(StagedPart part) {
+    static void recordSuperseded(Home home, StagedPart part) {
+        LeaderContext context = home.context;
         long nowUs = context.loop().wallUs();
         Decision.Builder decision = Decision.newBuilder()
                 .setTxn(home.nextId())

@@ -45,6 +45,7 @@ import org.rouse.shard.recording.PointValues;
 import org.rouse.shard.state.ActuatorPositions;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
+import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.OperatorNotes;
 import org.rouse.shard.tracing.Timeline;
 import org.rouse.shard.tracing.Trace;
@@ -138,6 +139,7 @@ public final class Inspector {
         return row.toBuilder()
                 .addAllDropped(unapplied.getDroppedList())
                 .addAllSuperseded(unapplied.getSupersededList())
+                .addAllLeftOut(unapplied.getLeftOutList())
                 .addAllApart(unapplied.getApartList().stream()
                         .map(TimedParts::sentence)
                         .toList())
@@ -291,7 +293,7 @@ public final class Inspector {
         return LockRow.newBuilder()
                 .setBag(part.getBag())
                 .setTxn(Protos.text(part.getStage().getTxn()))
-                .setState("waiting")
+                .setState(LeftOut.is(part) ? "left-out" : "waiting")
                 .setSinceUs(context.dateUs(part.getSinceSteadyUs()))
                 .build();
     }

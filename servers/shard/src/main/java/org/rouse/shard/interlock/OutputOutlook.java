@@ -35,7 +35,8 @@ public record OutputOutlook(
         NOT_JOINED("it has yet to join", true),
         EQUIPMENT("the equipment shows that", true),
         FAULT("it is faulty, and does not show where it stands", true),
-        OVERRIDE("it is in manual override", false);
+        OVERRIDE("it is in manual override", false),
+        ABSENT("it is dead, faulty or out of service", false);
 
         final String words;
 
@@ -57,6 +58,11 @@ public record OutputOutlook(
     /** Where the command takes the output. */
     Value valueOf(Op command) {
         return written.apply(PriorityLayers.value(command));
+    }
+
+    /** The outlook of an output whose device is left out. */
+    public OutputOutlook absent() {
+        return new OutputOutlook(commanded, lingering, Doubt.ABSENT, owed, undecided, written, leftUs);
     }
 
     public OutputOutlook with(List<Op> otherOwed, List<Op> otherUndecided) {

@@ -13,6 +13,7 @@ import org.rouse.messages.proto.Holder;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
+import org.rouse.rules.AbleLines;
 import org.rouse.rules.Priority;
 import org.rouse.rules.TreeScope;
 import org.rouse.rules.matching.Effect;
@@ -45,7 +46,7 @@ final class HoldClause {
     static Judgment.@Nullable Objection objection(BuildingOutputs outputs, Commands commands, WorkKind kind) {
         HoldClause clause = new HoldClause(outputs, commands, kind);
         for (List<Effect> effects : Commands.byBag(commands.all()).values()) {
-            Judgment.Objection objection = clause.play(effects);
+            Judgment.Objection objection = effects.get(0).leftOut() == null ? clause.play(effects) : null;
             if (objection != null) {
                 return objection;
             }
@@ -60,7 +61,7 @@ final class HoldClause {
         step.replaceAll(effect -> devices.contains(effect.bag()) ? clause.withItsRealOwner(effect) : effect);
         if (commands.isSafety()) {
             int atOnce = (int) step.stream()
-                    .takeWhile(effect -> !(effect instanceof Effect.Later))
+                    .takeWhile(effect -> !(effect instanceof Effect.Later later) || AbleLines.isOwed(later.stage()))
                     .count();
             step.addAll(
                     atOnce,
@@ -174,6 +175,7 @@ final class HoldClause {
                         Duration.ZERO,
                         hold.getOwner(),
                         false,
+                        false,
                         Priority.valueOf(hold.getPriority().name()));
                 if (holds.play(commands.op(release))) {
                     releases.add(release);
@@ -195,9 +197,9 @@ final class HoldClause {
                 .filter(name -> TreeScope.means(asked.owner(), name))
                 .findFirst()
                 .orElse(asked.owner());
-        Effect release =
-                new Effect.Hold(asked.bag(), asked.entry(), asked.lasts(), owner, asked.underHolds(), asked.preempts());
-        return effect instanceof Effect.Later later ? new Effect.Later(later.stage(), release) : release;
+        Effect release = new Effect.Hold(
+                asked.bag(), asked.entry(), asked.lasts(), owner, asked.underHolds(), asked.ifAble(), asked.preempts());
+        return effect instanceof Effect.Later later ? later.with(release) : release;
     }
 
     private PlayedHolds holds(Op op) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +32,18 @@ final class InterlockClause {
     /** The transaction's writes to each interlock's outputs. */
     private final Map<Interlock, List<Op>> writes = new TreeMap<>(Comparator.comparing(Interlock::name));
 
+    /** These may stand anywhere, and their commands are judged when they are delivered. */
+    private final Set<String> leftOut = new HashSet<>(0);
+
     private InterlockClause(BuildingOutputs outputs, Commands commands, WorkKind kind) {
         this.outputs = outputs;
         this.commands = commands;
         this.kind = kind;
         InterlockIndex index = outputs.state().plan().interlocks();
         for (Effect effect : index.all().isEmpty() ? List.<Effect>of() : commands.all()) {
-            if (effect.eventual().writes()
+            if (effect.leftOut() != null) {
+                leftOut.add(effect.bag());
+            } else if (effect.eventual().writes()
                     && index.names(effect.bag())
                     && index.names(effect.bag(), Ops.point(effect))) {
                 Op op = PriorityLayers.asPlayed(commands.op(effect), commands.urgency());
@@ -125,7 +131,7 @@ final class InterlockClause {
     private InterlockJudge.@Nullable Refusal judge(Interlock interlock, Predicate<Claim> counts) {
         return InterlockJudge.judge(interlock, requireNonNull(writes.get(interlock)), (device, point) -> {
             Output output = outputs.get(device, point);
-            return output.outlook()
+            return (leftOut.contains(device) ? output.outlook().absent() : output.outlook())
                     .with(
                             output.owed().stream()
                                     .filter(owed -> !kind.isFollowUp())

@@ -11,6 +11,7 @@ import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Resets;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.participant.WorkKind;
+import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.PriorityLayers;
@@ -43,8 +44,9 @@ final class LatchClause {
             Output output = outputs.get(effect);
             Tuple command = Ops.entry(effect).tuple();
             latched = unnamed.isEmpty() ? effect.bag() : latched;
-            for (SafetyCommand latch :
-                    holds ? Lists.concat(output.latches(), output.owedLatches()) : output.latches()) {
+            for (SafetyCommand latch : holds
+                    ? Lists.concat(output.latchesOnceDelivered(), output.owedLatches())
+                    : output.latchesOnceDelivered()) {
                 if (!isNamed(latch, commands, kind)
                         && !Protos.tuple(latch.getTuple()).equals(command)) {
                     unnamed.add(latch);
@@ -91,7 +93,9 @@ final class LatchClause {
             }
         }
         for (Output.Owed owed : holds ? List.<Output.Owed>of() : output.owed()) {
-            if (owed.part().getUrgency() == Urgency.SAFETY && owed.op().getVerb() == Verb.PUT) {
+            if (owed.part().getUrgency() == Urgency.SAFETY
+                    && owed.op().getVerb() == Verb.PUT
+                    && !LeftOut.is(owed.part())) {
                 return "the safety commit " + Protos.text(owed.part().getStage().getTxn())
                         + " has a command here that waits for its then";
             }

@@ -30,6 +30,7 @@ import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Latches;
+import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.LoggedOutput;
 import org.rouse.shard.state.Ops;
@@ -127,6 +128,22 @@ public final class Output {
                 .toList();
     }
 
+    /** Its latches once the puts that were left out have been delivered. Those have taken one another's place, so they have one value. */
+    List<SafetyCommand> latchesOnceDelivered() {
+        List<SafetyCommand> latches = latches();
+        for (Owed owed : owed()) {
+            if (LeftOut.is(owed.part) && owed.op.getVerb() == Verb.PUT) {
+                latches = new ArrayList<>(latches);
+                latches.removeIf(
+                        latch -> !latch.getTuple().equals(owed.op.getEntry().getTuple()));
+                if (owed.part.getUrgency() == Urgency.SAFETY) {
+                    latches.add(Latches.command(owed.op, owed.part.getStage().getTxn(), owed.part.getSafetyRule()));
+                }
+            }
+        }
+        return latches;
+    }
+
     /** In the order of their commits. */
     public List<Owed> owed() {
         List<Owed> owed = new ArrayList<>(0);
@@ -194,6 +211,9 @@ public final class Output {
             unknown = Doubt.OVERRIDE;
         } else if (WiredSpecs.isWired(spec) && device.condition() == Fitness.FAULT) {
             unknown = Doubt.FAULT;
+        }
+        if (!LeftOut.owedTo(outputs.state(), name).isEmpty() && LeftOut.absence(outputs.state(), name) != null) {
+            unknown = Doubt.ABSENT;
         }
         return new OutputOutlook(
                 PriorityLayers.of(base(), kept),

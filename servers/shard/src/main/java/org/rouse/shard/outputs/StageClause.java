@@ -4,11 +4,14 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.messages.proto.Verb;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.participant.WorkKind;
 import org.rouse.shard.proto.StagedPart;
+import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 import org.rouse.tuples.Tuple;
@@ -51,13 +54,25 @@ final class StageClause {
         return null;
     }
 
+    /** A device that has just returned is given a left-out hold before any command that would move the output without it. */
+    private static boolean goesFirst(BuildingOutputs outputs, Op owed, Op command) {
+        return owed.getVerb() == Verb.HOLD
+                && Ops.writes(command)
+                && !Ops.replaces(command, owed)
+                && LeftOut.absence(outputs.state(), owed.getBag()) == null
+                && outputs.nowUs() - outputs.state().device(owed.getBag()).diagnosedUs() < KEPT_US;
+    }
+
     /** Only a {@code safety} transaction passes an owed command, and only one of lower priority. */
     static Judgment.@Nullable Objection kept(BuildingOutputs outputs, Commands commands, WorkKind kind) {
         for (Effect effect : kind.finishesACommit() ? List.<Effect>of() : commands.step()) {
             for (Output.Owed owed : outputs.get(effect).owed()) {
                 StagedPart part = owed.part();
                 if ((!commands.isSafety() || part.getUrgency() == Urgency.SAFETY)
-                        && (!part.hasCommittedSteadyUs() || outputs.nowUs() - part.getCommittedSteadyUs() < KEPT_US)) {
+                        && (LeftOut.is(part)
+                                ? goesFirst(outputs, owed.op(), commands.op(effect))
+                                : !part.hasCommittedSteadyUs()
+                                        || outputs.nowUs() - part.getCommittedSteadyUs() < KEPT_US)) {
                     return new Judgment.Wait(new Judgment.Kept(effect), effect.bag(), Judgment.Kept.WORDS);
                 }
             }

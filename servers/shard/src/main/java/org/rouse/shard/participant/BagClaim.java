@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
+import org.rouse.rules.Fitness;
 import org.rouse.rules.Names;
 import org.rouse.rules.matching.DeadEnd;
 import org.rouse.rules.matching.Effect;
@@ -54,6 +55,10 @@ final class BagClaim {
     /** Whether the claim promises its device something after {@code then}. Nobody chains on that. */
     boolean defers;
 
+    /** The health for which its device is left out, and has no part. */
+    @Nullable
+    Fitness leftOut;
+
     /** Whether the claim's vote vouches for the room, and so grows stale. */
     boolean senses;
 
@@ -87,6 +92,8 @@ final class BagClaim {
         reader = atSensor && (reader || effects.isEmpty());
         effects.add(effect);
         writes |= effect.writes();
+        leftOut = effect.leftOut();
+        branch.leavesOut |= leftOut != null;
         movesHolds |= effect.eventual() instanceof Effect.Hold;
         defers |= device != null && effect instanceof Effect.Later;
         senses |= atSensor
@@ -95,7 +102,7 @@ final class BagClaim {
 
     /** Whether the claim's device has to vote. It need not for {@link StandingCommands} alone, which count as reads of it. */
     boolean needsAVote() {
-        return device != null && !effects.isEmpty();
+        return device != null && !effects.isEmpty() && leftOut == null;
     }
 
     /** Whether the device is to keep the very readings that it votes on, since their values go to actuators. */

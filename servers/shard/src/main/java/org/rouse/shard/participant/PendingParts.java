@@ -32,15 +32,14 @@ public final class PendingParts {
                 }
             }
         }
-        int stage = context.state().staged().firstUnfinished(txn);
-        if (stage != StagedParts.NO_STAGE) {
+        if (context.state().staged().transactions().contains(txn)) {
             Set<String> told = new HashSet<>(settled.getPendingList());
             told.addAll(settled.getOverdueList());
             context.state().staged().of(txn).stream()
                     .map(StagedParts::nameInCommit)
                     .filter(told::add)
                     .forEach(settled::addPending);
-            settled.setStage(stage);
+            settled.setStage(context.state().staged().firstUnfinished(txn));
         }
         return settled.build();
     }

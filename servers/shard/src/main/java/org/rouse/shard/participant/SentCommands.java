@@ -84,18 +84,27 @@ final class SentCommands {
         DeviceSpec device = requireNonNull(claim.device);
         Effect command = claim.effects.get(0);
         if (claim.effects.size() > 1
-                || !able.test(device)
+                || (claim.needsAVote() && !able.test(device))
                 || !tuple.get(0).equals(Ops.entry(command).tuple().get(0))
                 || !Cover.isSmall(tuple.get(1))
                 || DeviceLines.refusal(device, tuple) != null) {
             return null;
         }
         Entry entry = new Entry(Ops.entry(command).id(), tuple);
+        if (command instanceof Effect.Later later && later.leftOut() != null) {
+            Effect write = with(later.write(), entry);
+            return write == null ? null : later.with(write);
+        }
+        return with(command, entry);
+    }
+
+    private static @Nullable Effect with(Effect command, Entry entry) {
         if (command instanceof Effect.Hold hold) {
-            return new Effect.Hold(hold.bag(), entry, hold.lasts(), hold.owner(), hold.underHolds(), null);
+            return new Effect.Hold(
+                    hold.bag(), entry, hold.lasts(), hold.owner(), hold.underHolds(), hold.ifAble(), null);
         }
         return command instanceof Effect.Put put && put.replaces()
-                ? new Effect.Put(put.bag(), entry, true, put.underHolds())
+                ? new Effect.Put(put.bag(), entry, true, put.underHolds(), put.ifAble())
                 : null;
     }
 

@@ -13,6 +13,7 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.LeftOut;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 
@@ -191,12 +192,14 @@ final class Suspects {
     private final class Device extends Suspect {
         private final DeviceSpec device;
         private final long failedUs = context.steadyUs();
+        private final boolean ifAble;
         private boolean doubted;
 
         /** Suspects the part's device. In a round that is too wide for its cell, a vote is late because of the others. */
         Device(NumberedPart part, boolean tooWide) {
             super(Reason.UNREACHABLE, part.device.getName(), "the device does not answer in time");
             device = part.device;
+            ifAble = part.effects.stream().allMatch(Effect::ifAble);
             doubted = !tooWide && failedUs - part.askedUs >= Pings.PROMPT_US;
         }
 
@@ -209,7 +212,10 @@ final class Suspects {
         long probe(Branch branch) {
             // An edit may have given the name to another unit, or to none.
             DeviceSpec present = context.plan().devices().get(bag);
-            if (present != null && reach.seekIfAbsent(present, branch.urgency)) {
+            if (ifAble && LeftOut.absence(context.state(), bag) != null) {
+                signUs = failedUs;
+                doubted = false;
+            } else if (present != null && reach.seekIfAbsent(present, branch.urgency)) {
                 signUs = context.steadyUs();
                 doubted = false;
             } else if (present != null && doubted) {

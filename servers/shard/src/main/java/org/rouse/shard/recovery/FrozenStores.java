@@ -81,6 +81,7 @@ final class FrozenStores {
                         .setLinesHash(answer.getLinesHash())
                         .addAllDropped(parts.getDroppedList())
                         .addAllSuperseded(parts.getSupersededList())
+                        .addAllLeftOut(parts.getLeftOutList())
                         .addAllApart(parts.getApartList())
                         .addAllPending(unfinished.devicesOf(answer.getDecision()));
             }

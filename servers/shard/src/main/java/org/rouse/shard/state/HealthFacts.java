@@ -86,6 +86,7 @@ public final class HealthFacts {
         known.diagnosedUs = diagnosed.getSteadyUs();
         known.shown = Fitness.of(entry.tuple().get(1));
         known.silentBeforeMark = wasSilent && known.shown == Fitness.OUT_OF_SERVICE;
+        state.staged.sweep(device);
     }
 
     /** What this shard has found for itself is newer than a backup's word, and stays. */

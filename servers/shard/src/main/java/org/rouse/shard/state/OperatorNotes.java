@@ -14,6 +14,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.RenameNotice;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.AbleLines;
 import org.rouse.rules.Names;
 import org.rouse.shard.proto.CellOutage;
 import org.rouse.shard.proto.Disabled;
@@ -184,7 +185,9 @@ public final class OperatorNotes {
                     new Change(
                             decision.getTxn(),
                             decision.hasFollows()
-                                    ? "the then of "
+                                    ? (AbleLines.isOwed(decision.getFollows().getNumber())
+                                                    ? "what was left out of "
+                                                    : "the then of ")
                                             + Protos.text(decision.getFollows().getTxn())
                                     : decision.hasRule() ? decision.getRule() : decision.getKey(),
                             fact.getDecided().getSteadyUs()));

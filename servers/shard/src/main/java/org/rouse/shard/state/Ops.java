@@ -8,6 +8,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Expression;
+import org.rouse.rules.Fitness;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.matching.Effect;
@@ -23,9 +24,10 @@ public final class Ops {
         if (effect instanceof Effect.Later later) {
             return op(later.write(), number, urgency).toBuilder()
                     .setStage(later.stage())
+                    .setLeftOut(later.leftOut() == null ? "" : later.leftOut().toString())
                     .build();
         }
-        Op.Builder op = Op.newBuilder().setBag(effect.bag()).setNumber(number);
+        Op.Builder op = Op.newBuilder().setBag(effect.bag()).setNumber(number).setIfAble(effect.ifAble());
         if (effect instanceof Effect.Read read) {
             op.setVerb(Verb.RD).setEntry(Protos.data(read.entry())).addAllPattern(Protos.data(read.pattern()));
         } else if (effect instanceof Effect.Take take) {
@@ -112,7 +114,9 @@ public final class Ops {
     public static Effect effect(Op op, Plan plan) {
         if (op.getStage() > 0) {
             return new Effect.Later(
-                    op.getStage(), effect(op.toBuilder().clearStage().build(), plan));
+                    op.getStage(),
+                    effect(op.toBuilder().clearStage().build(), plan),
+                    Fitness.of(Value.of(op.getLeftOut())));
         }
         if (op.getVerb() == Verb.NONE) {
             return new Effect.Absent(op.getBag(), Protos.pattern(op.getPatternList()));
@@ -127,6 +131,7 @@ public final class Ops {
                         Duration.ofMillis(op.getLastsMs()),
                         op.getOwner(),
                         op.getUnderHolds(),
+                        op.getIfAble(),
                         op.getPreempts() ? Priority.valueOf(op.getPriority().name()) : null);
             case GET -> new Effect.Take(op.getBag(), entry);
             default ->
@@ -134,7 +139,8 @@ public final class Ops {
                         op.getBag(),
                         entry,
                         plan.role(op.getBag(), entry.tuple()) == PointSpec.Role.ACTUATOR,
-                        op.getUnderHolds());
+                        op.getUnderHolds(),
+                        op.getIfAble());
         };
     }
 }

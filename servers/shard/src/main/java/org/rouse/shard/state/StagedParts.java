@@ -24,6 +24,7 @@ import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
+import org.rouse.rules.AbleLines;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.StagedPart;
@@ -48,10 +49,16 @@ public final class StagedParts {
     private final ShardState state;
     private final Map<String, List<StagedPart>> byBag = new LinkedHashMap<>();
     private final Map<TxnId, Set<String>> bagsByTxn = new LinkedHashMap<>();
+    private final Set<String> leftOutDevices = new LinkedHashSet<>();
     private final Set<TxnId> changed = new LinkedHashSet<>();
 
     StagedParts(ShardState state) {
         this.state = state;
+    }
+
+    /** Those that have {@link LeftOut} parts, which count for no transaction here. */
+    public Set<String> leftOutDevices() {
+        return Collections.unmodifiableSet(leftOutDevices);
     }
 
     public Set<TxnId> transactions() {
@@ -100,7 +107,11 @@ public final class StagedParts {
     public int firstUnfinished(TxnId txn) {
         int first = NO_STAGE;
         for (StagedPart part : of(txn)) {
-            first = Math.min(first, part.getStage().getNumber());
+            if (!part.getIsPassed()
+                    || part.getAwaitsAlarm() != 0
+                    || !part.getSuperseded().isEmpty()) {
+                first = Math.min(first, part.getStage().getNumber());
+            }
         }
         return first;
     }
@@ -120,14 +131,19 @@ public final class StagedParts {
             long steadyUs) {
         Map<List<?>, StagedPart.Builder> parts = new LinkedHashMap<>();
         for (Op op : ops) {
-            if (Ops.writes(op) && state.plan.owns(op.getBag()) && (op.getStage() > 0 || op.getNumber() > 0)) {
+            if (Ops.writes(op)
+                    && state.plan.owns(op.getBag())
+                    && (op.getStage() > 0 || op.getNumber() > 0)
+                    && !AbleLines.isOwed(op.getStage())) {
                 StagedPart.Builder part =
                         parts.computeIfAbsent(List.of(op.getBag(), op.getStage()), any -> StagedPart.newBuilder()
                                 .setStage(Stage.newBuilder().setTxn(txn).setNumber(op.getStage()))
                                 .setBag(op.getBag())
                                 .setUrgency(urgency)
+                                .setIfAble(true)
                                 .setSafetyRule(state.factVersion >= 4 && urgency == Urgency.SAFETY ? rule : "")
                                 .setSinceSteadyUs(steadyUs));
+                part.setIfAble(part.getIfAble() && (op.getIfAble() || op.getPreempts()));
                 if (op.getStage() > 0) {
                     part.addOps(op).setHasLater(state.factVersion >= 5 && op.getStage() < lastStage);
                     part.setIsTied(
@@ -152,8 +168,60 @@ public final class StagedParts {
                                 && !(other.getBag().equals(op.getBag()) && Ops.replaces(other, op)));
     }
 
+    /** Keeps what a commit or a follow-up has left out in its turn. A follow-up's takes the place of the part that owed it. */
+    void leaveOut(TxnId txn, @Nullable Stage follows, List<Op> ops, Urgency urgency, String rule, long steadyUs) {
+        if (!Lists.any(ops, op -> AbleLines.isOwed(op.getStage()))) {
+            return;
+        }
+        Map<String, List<Op>> byDevice = new LinkedHashMap<>();
+        for (Op op : ops) {
+            if (AbleLines.isOwed(op.getStage()) && state.plan.owns(op.getBag())) {
+                byDevice.computeIfAbsent(op.getBag(), any -> new ArrayList<>()).add(op);
+            }
+        }
+        byDevice.forEach((device, left) -> {
+            left.forEach(op -> written(op, left, txn, follows));
+            List<StagedPart> parts = byBag.computeIfAbsent(device, any -> new ArrayList<>(2));
+            int place = (int) parts.stream()
+                    .takeWhile(part -> !part.getStage().equals(follows))
+                    .count();
+            StagedPart former = place < parts.size()
+                    ? parts.get(place)
+                    : StagedPart.newBuilder()
+                            .setStage(Stage.newBuilder().setTxn(txn))
+                            .setSafetyRule(urgency == Urgency.SAFETY ? rule : "")
+                            .build();
+            for (int index = 0; urgency == Urgency.SAFETY && index < place; index++) {
+                StagedPart older = parts.get(index);
+                Predicate<Op> ended =
+                        owed -> Lists.any(left, put -> LeftOut.ends(put, former.getSafetyRule(), owed, older));
+                parts.set(index, without(older, ended, Protos.text(txn)).build());
+            }
+            parts.add(
+                    place,
+                    StagedPart.newBuilder()
+                            .setStage(former.getStage().toBuilder()
+                                    .setNumber(AbleLines.owedStage(
+                                            former.getStage().getNumber())))
+                            .setBag(device)
+                            .addAllOps(left)
+                            .setUrgency(urgency)
+                            .setSafetyRule(former.getSafetyRule())
+                            .setCommittedAs(former.getCommittedAs())
+                            .setSinceSteadyUs(steadyUs)
+                            .build());
+            leftOutDevices.add(device);
+            state.unapplied.leftOut(former.getStage().getTxn(), nameInCommit(parts.get(place)));
+            sweep(device);
+        });
+    }
+
     void add(StagedPart part) {
         byBag.computeIfAbsent(part.getBag(), any -> new ArrayList<>(2)).add(part);
+        if (LeftOut.is(part)) {
+            leftOutDevices.add(part.getBag());
+            return;
+        }
         bagsByTxn
                 .computeIfAbsent(part.getStage().getTxn(), any -> new LinkedHashSet<>())
                 .add(part.getBag());
@@ -199,11 +267,11 @@ public final class StagedParts {
                 }
                 return;
             }
-            if (commands && part.getOpsList().stream().anyMatch(waiting -> Ops.replaces(op, waiting))) {
+            if (commands && part.getOpsList().stream().anyMatch(waiting -> LeftOut.supersedes(op, waiting, part))) {
                 replace(
                         parts,
                         index,
-                        without(part, waiting -> Ops.replaces(op, waiting), Protos.text(by))
+                        without(part, waiting -> LeftOut.supersedes(op, waiting, part), Protos.text(by))
                                 .setWasCountered(part.getWasCountered()
                                         || ((part.getHasLater() || part.getIsTied())
                                                 && counters(lastWord(op, ops), part)))
@@ -307,11 +375,12 @@ public final class StagedParts {
         Predicate<Op> homeless = op -> {
             PointSpec.Role role =
                     state.plan.role(op.getBag(), Protos.tuple(op.getEntry().getTuple()));
-            return op.getNumber() == 0
+            return op.getNumber() == 0 && !op.getIfAble()
                     ? !state.plan.stores().contains(op.getBag())
                     : role != PointSpec.Role.ACTUATOR && (role != PointSpec.Role.SLOT || op.getVerb() != Verb.PUT);
         };
-        Predicate<Op> impossible = homeless.or(op -> state.factVersion >= 3 && op.getNumber() > 0 && isRefused(op));
+        Predicate<Op> impossible =
+                homeless.or(op -> state.factVersion >= 3 && (op.getNumber() > 0 || op.getIfAble()) && isRefused(op));
         for (List<StagedPart> parts : byBag.values()) {
             for (int index = 0; index < parts.size(); index++) {
                 if (parts.get(index).getOpsList().stream().anyMatch(impossible)) {
@@ -337,10 +406,25 @@ public final class StagedParts {
             TxnId txn = part.getStage().getTxn();
             parts.remove(part);
             changed.add(txn);
-            Set<String> bags = requireNonNull(bagsByTxn.get(txn));
-            if (parts.stream().noneMatch(other -> isOf(other, txn)) && bags.remove(bag) && bags.isEmpty()) {
+            Set<String> bags = bagsByTxn.get(txn);
+            if (bags != null
+                    && parts.stream().noneMatch(other -> isOf(other, txn))
+                    && bags.remove(bag)
+                    && bags.isEmpty()) {
                 bagsByTxn.remove(txn);
             }
+        }
+        for (int index = 0; index < parts.size(); index++) {
+            StagedPart part = parts.get(index);
+            if (part.getIfAble()
+                    && part.getOpsCount() == 0
+                    && !part.getIsPassed()
+                    && LeftOut.absence(state, bag) != null) {
+                replace(parts, index, part.toBuilder().setIsPassed(true));
+            }
+        }
+        if (leftOutDevices.contains(bag) && !Lists.any(parts, LeftOut::is)) {
+            leftOutDevices.remove(bag);
         }
         if (parts.isEmpty()) {
             byBag.remove(bag);
@@ -429,6 +513,7 @@ public final class StagedParts {
         changed.addAll(bagsByTxn.keySet());
         byBag.clear();
         bagsByTxn.clear();
+        leftOutDevices.clear();
     }
 
     void endFact(Consumer<TxnId> onChange) {
@@ -444,7 +529,9 @@ public final class StagedParts {
         Tuple tuple = Protos.tuple(op.getEntry().getTuple());
         PointSpec point = device.getPoints(Plan.pointIndex(device, tuple.get(0)));
         return op.getVerb() != Verb.RELEASE
-                && (!Ranges.takes(point, tuple.get(1)) || (op.getVerb() == Verb.HOLD && !point.hasInitial()));
+                && (!Ranges.takes(point, tuple.get(1))
+                        || (op.getVerb() == Verb.HOLD && !point.hasInitial())
+                        || (op.getIfAble() && !state.plan.lasts(op.getBag(), tuple.get(0))));
     }
 
     /** Gives the output's waiting ops the number of the part in which their commit has made a hold, by which their follow-up will know it. */
@@ -465,6 +552,8 @@ public final class StagedParts {
                 && part.getSuperseded().isEmpty()
                 && part.getAwaitsAlarm() == 0
                 && (device == null
+                        || LeftOut.is(part)
+                        || (part.getIfAble() && part.getNumber() == 0)
                         || (device.loggedSample > 0
                                 && !part.getAwaitsJoin()
                                 && !device.pending.containsKey(part.getNumber())));
@@ -489,6 +578,6 @@ public final class StagedParts {
     }
 
     private static boolean isOf(StagedPart part, TxnId txn) {
-        return part.getStage().getTxn().equals(txn);
+        return part.getStage().getTxn().equals(txn) && !LeftOut.is(part);
     }
 }

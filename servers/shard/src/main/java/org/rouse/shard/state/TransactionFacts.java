@@ -19,6 +19,7 @@ import org.rouse.messages.proto.TupleData;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
+import org.rouse.rules.AbleLines;
 import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
 import org.rouse.rules.matching.Effect;
@@ -86,12 +87,22 @@ final class TransactionFacts {
                     timings,
                     ops,
                     () -> commit(state, txn, follows, ops, decided.getUrgency(), decided.getSteadyUs(), supersedes));
-            if (Lists.any(ops, op -> op.getStage() > 0)) {
+            state.staged.leaveOut(
+                    txn,
+                    follows,
+                    ops,
+                    decided.getUrgency(),
+                    decided.getDecision().getRule(),
+                    decided.getSteadyUs());
+            if (Lists.any(ops, op -> AbleLines.writtenStage(op.getStage()) > 0)) {
                 state.staged.promise(
                         txn,
                         ops,
                         any -> false,
-                        ops.stream().mapToInt(Op::getStage).max().orElse(0),
+                        ops.stream()
+                                .mapToInt(op -> AbleLines.writtenStage(op.getStage()))
+                                .max()
+                                .orElse(0),
                         decided.getUrgency(),
                         decided.getDecision().getRule(),
                         decided.getSteadyUs());
@@ -168,6 +179,13 @@ final class TransactionFacts {
                     prepared.getSafetyRule(),
                     state.factVersion >= 5 ? decidedUs : resolved.getSteadyUs());
             state.spread.applied(prepared.getTxn(), resolved.getSpread());
+            state.staged.leaveOut(
+                    prepared.getTxn(),
+                    prepared.hasFollows() ? prepared.getFollows() : null,
+                    ops,
+                    prepared.getUrgency(),
+                    prepared.getSafetyRule(),
+                    resolved.getSteadyUs());
             if (prepared.getStaged() || (resolved.getWithheldCount() > 0 && !prepared.hasFollows())) {
                 state.staged.promise(
                         prepared.getTxn(),

@@ -67,17 +67,27 @@ public final class UnappliedParts {
         note(Settled.newBuilder().setTxn(txn).addSuperseded(bag).build());
     }
 
+    void leftOut(TxnId txn, String device) {
+        note(Settled.newBuilder().setTxn(txn).addLeftOut(device).build());
+    }
+
     void restore(KeyAnswer saved) {
         note(Settled.newBuilder()
                 .setTxn(saved.getDecision().getTxn())
                 .addAllDropped(saved.getDroppedList())
                 .addAllSuperseded(saved.getSupersededList())
+                .addAllLeftOut(saved.getLeftOutList())
                 .addAllApart(saved.getApartList())
                 .build());
     }
 
     void note(Settled news) {
-        if (news.getDroppedCount() + news.getSupersededCount() + news.getLateCount() + news.getApartCount() == 0) {
+        if (news.getDroppedCount()
+                        + news.getSupersededCount()
+                        + news.getLateCount()
+                        + news.getApartCount()
+                        + news.getLeftOutCount()
+                == 0) {
             return;
         }
         Settled known = of(news.getTxn());
@@ -87,6 +97,7 @@ public final class UnappliedParts {
                         .setTxn(news.getTxn())
                         .addAllDropped(union(known.getDroppedList(), news.getDroppedList()))
                         .addAllSuperseded(union(known.getSupersededList(), news.getSupersededList()))
+                        .addAllLeftOut(union(known.getLeftOutList(), news.getLeftOutList()))
                         .addAllLate(union(known.getLateList(), news.getLateList()))
                         .addAllApart(union(known.getApartList(), news.getApartList()))
                         .build());

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.AbleLines;
 import org.rouse.rules.Names;
 import org.rouse.shard.proto.Delivery;
 
@@ -26,7 +27,7 @@ public final class UnfinishedParts {
 
     /** The devices that had yet to apply their parts of this commit. A restore goes on with a commit that has stages, so that has none. */
     public List<String> devicesOf(Decision decision) {
-        if (Lists.any(decision.getOpsList(), op -> op.getStage() > 0)) {
+        if (Lists.any(decision.getOpsList(), op -> AbleLines.writtenStage(op.getStage()) > 0)) {
             return List.of();
         }
         Set<String> named = devices.getOrDefault(decision.getTxn(), Set.of());

@@ -342,7 +342,8 @@ class OutputFuzzTest {
         Entry entry = new Entry(DeviceTupleIds.put(part, 0), tuple);
         Effect effect = command.verb() == Verb.PUT
                 ? new Effect.Put(device, entry, true)
-                : new Effect.Hold(device, entry, Duration.ofMillis(command.lastsMs()), command.owner(), false, null);
+                : new Effect.Hold(
+                        device, entry, Duration.ofMillis(command.lastsMs()), command.owner(), false, false, null);
         return new Work(commit, point, command, part, isLater, List.of(isLater ? new Effect.Later(1, effect) : effect));
     }
 

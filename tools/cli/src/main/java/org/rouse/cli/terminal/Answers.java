@@ -18,7 +18,7 @@ public final class Answers {
     /** Its rule, its key or the commit that it follows. */
     public static String cause(Answer answer) {
         if (answer.follows() != null) {
-            return "then of " + answer.follows();
+            return (answer.wasLeftOut() ? "left out of " : "then of ") + answer.follows();
         }
         return Objects.requireNonNullElse(answer.rule(), "key " + answer.key());
     }
@@ -45,13 +45,14 @@ public final class Answers {
         return op.op() + " " + op.bag()
                 + (op.tuple().isEmpty() ? "" : " " + tuple(op.tuple()))
                 + (op.forMs() == null ? "" : " for " + Durations.print(Duration.ofMillis(op.forMs())))
-                + (op.owner() == null ? "" : " as " + op.owner());
+                + (op.owner() == null ? "" : " as " + op.owner()) + (op.ifAble() ? " if able" : "");
     }
 
     public static String op(Answer.Op op) {
         return (op.stage() == null ? "" : "then ")
                 + line(op)
                 + (op.priority() == null ? "" : " at the priority " + op.priority())
+                + (op.leftOut() == null ? "" : ", left out (" + op.leftOut() + ")")
                 + (op.noVote() ? ", with no vote" : "")
                 + (op.preempts() ? ", for the safety put" : "")
                 + (op.endsNothing() ? ", which found no such hold and released nothing" : "")

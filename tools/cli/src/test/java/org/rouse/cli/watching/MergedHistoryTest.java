@@ -56,6 +56,7 @@ class MergedHistoryTest {
                 null,
                 "r",
                 null,
+                false,
                 home(second),
                 null,
                 null,

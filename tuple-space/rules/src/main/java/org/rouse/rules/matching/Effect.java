@@ -2,6 +2,8 @@ package org.rouse.rules.matching;
 
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.rouse.rules.AbleLines;
+import org.rouse.rules.Fitness;
 import org.rouse.rules.Priority;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -19,6 +21,16 @@ public sealed interface Effect {
         return this instanceof Take || this instanceof Put || this instanceof Hold;
     }
 
+    /** Whether its line ends in {@code if able}. */
+    default boolean ifAble() {
+        return false;
+    }
+
+    /** The health for which its device is left out of the vote, or null. */
+    default @Nullable Fitness leftOut() {
+        return null;
+    }
+
     /** An {@code rd}: the tuple found, and the pattern that has to go on fitting. */
     record Read(String bag, Entry entry, Pattern pattern, boolean underHolds) implements Effect {
         public Read(String bag, Entry entry, Pattern pattern) {
@@ -30,13 +42,17 @@ public sealed interface Effect {
     record Take(String bag, Entry entry) implements Effect {}
 
     /** A {@code put}. One that {@code replaces} removes the other tuples with its first field. */
-    record Put(String bag, Entry entry, boolean replaces, boolean underHolds) implements Effect {
+    record Put(String bag, Entry entry, boolean replaces, boolean underHolds, boolean ifAble) implements Effect {
         public Put(String bag, Entry entry, boolean replaces) {
-            this(bag, entry, replaces, false);
+            this(bag, entry, replaces, false, false);
         }
 
         public Put underHolds(boolean may) {
-            return may == underHolds ? this : new Put(bag, entry, replaces, may);
+            return may == underHolds ? this : new Put(bag, entry, replaces, may, ifAble);
+        }
+
+        public Put ifAble(boolean may) {
+            return may == ifAble ? this : new Put(bag, entry, replaces, underHolds, may);
         }
     }
 
@@ -51,14 +67,35 @@ public sealed interface Effect {
             Duration lasts,
             String owner,
             boolean underHolds,
-            @Nullable Priority preempts) implements Effect {
+            boolean ifAble,
+            @Nullable Priority preempts)
+            implements Effect {
         public boolean releases() {
             return entry.tuple().size() == 1;
         }
     }
 
-    /** A put, a hold or a release that stands after {@code then}. Its transaction promises it, and changes nothing for it yet. */
-    record Later(int stage, Effect write) implements Effect {
+    /** A put, a hold or a release that stands after {@code then}, or is left out. Its transaction promises it, and changes nothing for it yet. */
+    record Later(int stage, Effect write, @Nullable Fitness leftOut) implements Effect {
+        public Later(int stage, Effect write) {
+            this(stage, write, null);
+        }
+
+        /** The command without its device's vote. One that stands after {@code then} keeps its stage, and may yet be given in its turn. */
+        public static Later leftOut(Effect command, Fitness absence) {
+            return new Later(
+                    command instanceof Later later ? later.stage : AbleLines.owedStage(0), command.eventual(), absence);
+        }
+
+        public Later with(Effect otherWrite) {
+            return new Later(stage, otherWrite, leftOut);
+        }
+
+        @Override
+        public boolean ifAble() {
+            return write.ifAble();
+        }
+
         @Override
         public String bag() {
             return write.bag();

@@ -165,8 +165,9 @@ public final class Matcher {
     private Effect effect(Line.Put line, Tuple tuple) {
         Effect.Put put = bags.put(line.bag(), tuple, effects);
         Effect write = line.write() == Line.Write.PUT
-                ? put.underHolds(line.underHolds())
-                : new Effect.Hold(line.bag(), put.entry(), line.lasts(), line.owner(), line.underHolds(), null);
+                ? put.underHolds(line.underHolds()).ifAble(line.ifAble())
+                : new Effect.Hold(
+                        line.bag(), put.entry(), line.lasts(), line.owner(), line.underHolds(), line.ifAble(), null);
         return line.stage() == 0 ? write : new Effect.Later(line.stage(), write);
     }
 

@@ -1,0 +1,53 @@
+package org.rouse.shard.participant;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Reason;
+import org.rouse.rules.AbleLines;
+import org.rouse.rules.Fitness;
+import org.rouse.rules.matching.Effect;
+import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.LeftOut;
+import org.rouse.shard.state.Lists;
+import org.rouse.shard.state.Ops;
+import org.rouse.shard.state.ShardState;
+
+/** Leaves a device out of a branch if it is absent and all its lines say {@code if able}. Its commands are claimed, but it is not asked. */
+final class AbleCommands {
+    private AbleCommands() {}
+
+    /** The step's effects, with those on such devices left out. A device that an earlier step has claimed stays in or out. */
+    static List<Effect> leaveOut(ShardState state, Branch branch, List<Effect> step) {
+        if (!Lists.any(step, Effect::ifAble)) {
+            return step;
+        }
+        Set<String> needed = new HashSet<>();
+        step.stream().filter(effect -> !effect.ifAble()).forEach(effect -> needed.add(effect.bag()));
+        List<Effect> sorted = new ArrayList<>(step);
+        sorted.replaceAll(effect -> {
+            BagClaim claim = branch.claims.get(effect.bag());
+            Fitness absence = claim != null ? claim.leftOut : LeftOut.absence(state, effect.bag());
+            return absence == null || needed.contains(effect.bag()) ? effect : Effect.Later.leftOut(effect, absence);
+        });
+        return sorted;
+    }
+
+    /** Why the effect cannot say {@code if able}, or needs a device that an earlier step has left out; or null. */
+    static @Nullable Progress objection(ShardState state, Branch branch, Effect effect) {
+        if (effect.ifAble()
+                && !state.plan().lasts(effect.bag(), Ops.entry(effect).tuple().get(0))) {
+            return branch.failed(Reason.INVALID, effect.bag(), AbleLines.ONLY_LASTING);
+        }
+        BagClaim claim = branch.leavesOut && effect.leftOut() == null ? branch.claims.get(effect.bag()) : null;
+        return claim == null || claim.leftOut == null
+                ? null
+                : branch.stop(
+                        Progress.Status.UNREADY,
+                        Reason.UNREACHABLE,
+                        effect.bag(),
+                        "its health is " + claim.leftOut + ", and not all of its lines say if able");
+    }
+}
