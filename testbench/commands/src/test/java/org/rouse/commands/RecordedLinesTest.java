@@ -31,6 +31,19 @@ class RecordedLinesTest {
     private static Answer.Op op(
             String verb, String bag, String value, @Nullable Integer stage, Answer.@Nullable Holder holder) {
         return new Answer.Op(
-                verb, bag, List.of("v", value), null, stage, null, null, null, false, false, holder, false);
+                verb,
+                bag,
+                List.of("v", value),
+                null,
+                stage,
+                null,
+                null,
+                null,
+                false,
+                false,
+                holder,
+                false,
+                false,
+                null);
     }
 }
