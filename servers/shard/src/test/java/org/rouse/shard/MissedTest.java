@@ -51,6 +51,31 @@ class MissedTest {
         assertThat(purging.outcomes("purge")).containsExactly(Outcome.ABORTED);
     }
 
+    /** overflow-in-a-pause-makes-a-miss */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readingsThatASensorPassedOverInAPauseMakeNoSureMiss(boolean areOvertaken) {
+        TestCampus campus = new TestCampus(LASTING);
+        TestGateway cell = campus.gateway("a");
+        campus.ask("a", ShardRequest.newBuilder().setMend(Mend.newBuilder().setPause(Pause.getDefaultInstance())));
+        campus.pass(20_000);
+        GatewayItem.Builder overflow = GatewayItem.newBuilder()
+                .setSample(Sample.newBuilder()
+                        .setNumber(2)
+                        .setKind(Sample.Kind.OVERFLOW)
+                        .setAgeMs(9_900));
+
+        cell.send("a/co2", sample(1, 11, 10_000));
+        cell.send("a/co2", areOvertaken ? sample(3, 0, 0) : overflow);
+        cell.send("a/co2", areOvertaken ? overflow : sample(3, 0, 0));
+        campus.pass(30_000);
+
+        assertThat(campus.decisions)
+                .filteredOn(decision -> decision.getReason() == Reason.MISSED)
+                .isNotEmpty()
+                .allMatch(Decision::getMayHaveMissed);
+    }
+
     /** A new leader's clock may be behind the last one's, which dates a reading as a greater age does. */
     @Test
     void aServedMatchIsNotMissedThoughANewLeaderDatesItsEndBeforeItsBeginning() {

@@ -113,12 +113,12 @@ final class MissRecorder {
                 : ambiguousMatches.mayHaveBridged(last.getFiredSteadyUs(), match.beginUs());
     }
 
-    /** The time in which a device waited to join again, if the reading with which it joined began this match. */
+    /** The time in which a device had no power or waited to join again, if the reading with which it came back began this match. */
     private @Nullable Step gapBefore(LineHistory track, Match match) {
         Step joined = track.at(match.beginUs() - 1);
         Step gap = track.at(joined.atUs() - 1);
         return track.stepsAt(match.beginUs())
-                        && gap.watch() == LineHistory.Watch.UNFOLLOWED
+                        && (gap.watch() == LineHistory.Watch.UNFOLLOWED || gap.watch() == LineHistory.Watch.BLIND)
                         && match.beginUs() - joined.atUs() < FIRST_READING_US
                 ? gap
                 : null;
@@ -224,7 +224,8 @@ final class MissRecorder {
                         "the match before it may or may not have ended while " + FailureLog.wentUnheard(prolonging);
                 failures.mayHaveMissed(rule, why, prolonging, needsRecord);
             } else if (!isSure && !joined.isEmpty()) {
-                String why = "it may have begun while " + String.join(", ", joined) + " waited to join";
+                String why =
+                        "it may have begun while " + String.join(", ", joined) + " waited to join, or had no power";
                 failures.mayHaveMissed(rule, why, joined, needsRecord);
             } else if (!isSure && crossedWallUs != null) {
                 mayHaveRunOut(crossedWallUs, bagsOf(track -> track.isBlindAt(match.endUs() - 1)), needsRecord);

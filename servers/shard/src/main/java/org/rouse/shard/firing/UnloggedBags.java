@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
@@ -42,7 +41,7 @@ final class UnloggedBags implements Bags {
 
     private final LeaderContext context;
     private final BiConsumer<String, @Nullable Long> onChange;
-    private final Consumer<String> onGap;
+    private final BiConsumer<String, Sample> onGap;
 
     /** Hears, before each sample's changes, whether its date is a guess. */
     private final BiConsumer<String, Boolean> onDated;
@@ -52,7 +51,20 @@ final class UnloggedBags implements Bags {
     /** {@code entry} is null for a sensor without a reading. */
     private record Shown(long number, @Nullable Entry entry) {}
 
+    private record Early(Sample sample, long heardUs) {
+        Sample at(long nowUs) {
+            return sample.hasAgeMs()
+                    ? sample.toBuilder()
+                            .setAgeMs(sample.getAgeMs() + (nowUs - heardUs) / 1000)
+                            .build()
+                    : sample;
+        }
+    }
+
     private static final class Said {
+        /** The samples that have come and are not shown yet, by their numbers. */
+        final TreeMap<Long, Early> early = new TreeMap<>();
+
         /** The numbers above {@link #heardUpTo} that have come. */
         final TreeSet<Long> numbers = new TreeSet<>();
 
@@ -79,7 +91,7 @@ final class UnloggedBags implements Bags {
     UnloggedBags(
             LeaderContext context,
             BiConsumer<String, @Nullable Long> onChange,
-            Consumer<String> onGap,
+            BiConsumer<String, Sample> onGap,
             BiConsumer<String, Boolean> onDated) {
         this.onDated = onDated;
         this.onGap = onGap;
@@ -89,7 +101,7 @@ final class UnloggedBags implements Bags {
 
     /** After a pause, the bags with what it heard of the devices that have yet to join again. Good until the next fact. */
     static Bags asLastHeard(LeaderContext context) {
-        return new UnloggedBags(context, (bag, changedUs) -> {}, bag -> {}, (bag, isGuess) -> {});
+        return new UnloggedBags(context, (bag, changedUs) -> {}, (bag, sample) -> {}, (bag, isGuess) -> {});
     }
 
     /** Gives the number up to which it has had all the device's samples. */
@@ -112,24 +124,36 @@ final class UnloggedBags implements Bags {
             said.heardUpTo++;
             said.isInStep = true;
         }
-        Long takenUs = takenUs(device, said, sample);
         if (isNew) {
-            onDated.accept(device.getName(), sample.hasAfterPreviousMs());
-            if (Watermarks.followsGap(sample)) {
-                onGap.accept(device.getName());
-            }
-            show(device, said, sample, takenUs);
-            if (sample.getKind() == Sample.Kind.BOOT) {
-                onChange.accept(device.getName(), takenUs);
-            }
-            if (sample.getKind() == Sample.Kind.OVERFLOW) {
-                raiseOverflow(device.getName());
-            }
+            said.early.put(number, new Early(sample, context.steadyUs()));
         }
-        if (isNew || said.heardUpTo != before) {
-            note(device.getName(), said, takenUs);
+        boolean isNoted = said.heardUpTo == before;
+        // One that has overtaken others waits for them, since they may tell of a change or a gap before it.
+        while (!said.early.isEmpty() && (!said.isInStep || said.early.firstKey() <= said.heardUpTo)) {
+            take(device, said, said.early.pollFirstEntry().getValue().at(context.steadyUs()));
+            isNoted = true;
+        }
+        if (!isNoted) {
+            note(device.getName(), said, takenUs(device, said, sample));
         }
         return said.heardUpTo;
+    }
+
+    private void take(DeviceSpec device, Said said, Sample sample) {
+        Long takenUs = takenUs(device, said, sample);
+        onDated.accept(device.getName(), sample.hasAfterPreviousMs());
+        if (Watermarks.followsGap(sample)
+                || DeviceState.tellsOfSkippedReadings(device, sample, context.clusterVersion())) {
+            onGap.accept(device.getName(), sample);
+        }
+        show(device, said, sample, takenUs);
+        if (sample.getKind() == Sample.Kind.BOOT) {
+            onChange.accept(device.getName(), takenUs);
+        }
+        if (sample.getKind() == Sample.Kind.OVERFLOW) {
+            raiseOverflow(device.getName());
+        }
+        note(device.getName(), said, takenUs);
     }
 
     /** After a restore, the samples that follow the log's last will never come. But the first to come may just have overtaken them. */

@@ -124,8 +124,7 @@ public final class Watermarks {
             Sample sample = item.getSample();
             Hearing hearing = hearing(device.getName());
             hearing.lateByUs = sample.getMayBeOlderMs() * 1_000L;
-            // Between the two ends of an overflow the device is heard, and passes readings over all the same.
-            hearing.beforeGapUs = followsGap(sample) ? of(device.getName()) : LineHistory.EVER_US;
+            noteTimeBeforeGap(device.getName(), sample);
             if (sample.hasAfterPreviousMs()
                     || sample.getMadeEarlierMs() > 0
                     || sample.getAgeMs() > MatchTimeline.BLUR_US / 1000
@@ -192,10 +191,15 @@ public final class Watermarks {
     }
 
     /** A paused shard has heard that the device was blind since its last sample. Call it before that moves the watermark. */
-    void gapInPause(String device) {
-        hearing(device).beforeGapUs = of(device);
+    void gapInPause(String device, Sample sample) {
+        noteTimeBeforeGap(device, sample);
         allGapsInPauses++;
         gapsInPauses.merge(device, 1, Integer::sum);
+    }
+
+    /** Between the two ends of an overflow the device is heard, and passes readings over all the same. */
+    private void noteTimeBeforeGap(String device, Sample sample) {
+        hearing(device).beforeGapUs = followsGap(sample) ? of(device) : LineHistory.EVER_US;
     }
 
     /** How many blind times of the bag this leader has heard of and not logged. */

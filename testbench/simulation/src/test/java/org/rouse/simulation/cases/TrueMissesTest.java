@@ -31,6 +31,22 @@ class TrueMissesTest {
                 .containsOnly("missed");
     }
 
+    /** wiped-sensor-hides-a-timed-match: its room has matched for 18 s, and it has told of the last 12. */
+    @Test
+    void aTimedMatchThatBeganWhileAWipedSensorWaitedToJoinMayHaveBeenMissed() {
+        Stage stage = new Stage(folder)
+                .device("a/probe", "sensor", "0")
+                .actuators("a/fan")
+                .rules("rule vent; when for 16s; rd a/probe (\"v\", > 0); do; put a/fan (\"v\", 1); end")
+                .fault("at: 5s, do: wipe, target: device a/probe, for: 2s")
+                .fault("at: 4s, do: jam, target: device a/probe, for: 22s")
+                .sample(20_000, "a/probe", 1, "")
+                .sample(38_000, "a/probe", 0, "");
+
+        assertThat(stage.playUnjudged(90).attempts("vent")).singleElement().matches(attempt -> attempt.doubt()
+                .mayHaveMissed());
+    }
+
     /** The probes join one after another, so the token goes before the last of them is heard. */
     @Test
     void aMatchThatACommitEndsBeforeItsSensorFirstJoinsMayHaveBeenMissed() {
