@@ -28,6 +28,7 @@ import org.rouse.messages.proto.TupleData;
 import org.rouse.messages.proto.ValueData;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.AbleLines;
+import org.rouse.rules.Proofs;
 import org.rouse.rules.Severity;
 import org.rouse.site.Place;
 
@@ -62,6 +63,9 @@ final class Views {
             json.writeStringField("follows", Protos.text(decision.getFollows().getTxn()));
             if (AbleLines.isOwed(decision.getFollows().getNumber())) {
                 json.writeBooleanField("was_left_out", true);
+            }
+            if (Proofs.isWayOut(decision.getFollows().getNumber())) {
+                json.writeBooleanField("way_out", true);
             }
         } else {
             json.writeStringField("key", decision.getKey());
@@ -104,9 +108,7 @@ final class Views {
         JsonWriter.objects(json, "ops", decision.getOpsList(), op -> {
             json.writeStringField("op", Protos.word(op.getVerb()));
             json.writeStringField("bag", op.getBag());
-            if (AbleLines.writtenStage(op.getStage()) > 0) {
-                json.writeNumberField("stage", AbleLines.writtenStage(op.getStage()));
-            }
+            stageTerms(json, op);
             if (op.getIfAble()) {
                 json.writeBooleanField("if_able", true);
             }
@@ -136,12 +138,25 @@ final class Views {
         JsonWriter.textOrNull(json, "why", action.getWhy());
     }
 
+    private static void stageTerms(JsonGenerator json, Op op) throws IOException {
+        if (Proofs.isWayOut(op.getStage())) {
+            json.writeNumberField("stage", op.getStage() - Proofs.WAY_OUT + 1);
+            json.writeBooleanField("way_out", true);
+        } else if (AbleLines.writtenStage(op.getStage()) > 0) {
+            json.writeNumberField("stage", AbleLines.writtenStage(op.getStage()));
+        }
+        if (op.getVerb() == Verb.RD && op.getStage() > 0) {
+            json.writeStringField("proof", Protos.pattern(op.getPatternList()).toString());
+            json.writeNumberField("within_ms", op.getLastsMs());
+        }
+    }
+
     private static void holdTerms(JsonGenerator json, Op op) throws IOException {
         if (op.getVerb() == Verb.HOLD || op.getVerb() == Verb.RELEASE) {
             json.writeStringField("priority", Protos.word(op.getPriority()));
             JsonWriter.textOrNull(json, "owner", op.getOwner());
         }
-        if (op.getLastsMs() > 0) {
+        if (op.getVerb() == Verb.HOLD && op.getLastsMs() > 0) {
             json.writeNumberField("for_ms", op.getLastsMs());
         }
         if (op.getPreempts()) {

@@ -1158,6 +1158,7 @@ components:
         dropped: {type: array, items: {type: string}}
         superseded: {type: array, items: {type: string}}
         left_out: {type: array, items: {type: string}}
+        unproven: {type: boolean, description: "A proof has failed, and the way out takes the place of the lines after it."}
         apart: {type: array, items: {type: string}, description: A sentence for each part that did not stand together with a timed hold of its stage.}
     TimelinePart:
       type: object
@@ -1238,9 +1239,10 @@ components:
         rule: {type: string, description: A firing has this in place of a key.}
         follows: {type: string, description: "In place of both: the commit whose lines after `then` this carries out."}
         was_left_out: {type: boolean, description: "Only if true: this follow-up delivers what that commit left out."}
+        way_out: {type: boolean, description: "Only if true. With follows: the lines are those of the else of a proof."}
         building: {type: string}
         txn: {type: string, nullable: true}
-        reason: {type: string, nullable: true, description: "nok, unreachable, deadline, budget, failover, invalid, overload, missed, superseded or watching."}
+        reason: {type: string, nullable: true, description: "nok, unreachable, deadline, budget, failover, invalid, overload, missed, superseded, unproven or watching."}
         bag: {type: string, nullable: true, description: The bag that is to blame.}
         detail: {type: string, nullable: true}
         vote_age_ms: {type: integer, description: "Only of a commit on sensors' votes: the age of the oldest when it was proposed. If the log let it pass 2,000, a key's answer has the age at the commit."}
@@ -1258,7 +1260,10 @@ components:
       required: [op, bag]
       properties:
         op: {type: string, enum: [rd, get, put, none, hold, release]}
-        stage: {type: integer, description: "How often `then` stands above it, if at all."}
+        stage: {type: integer, description: "How often `then` stands above it, if at all. A way out counts its own stages from 1."}
+        way_out: {type: boolean, description: "Only if true: it stands in the else of a proof, and is carried out only if that fails."}
+        proof: {type: string, description: "Only of an rd with a stage, which has no tuple: the pattern for which that stage waits."}
+        within_ms: {type: integer, format: int64, description: "With proof: how long it waits."}
         to_other_site: {type: boolean, description: "Only if true: a follow-up at that site carries this put out, and gives its tuple an id."}
         bag: {type: string}
         tuple: {$ref: "#/components/schemas/Tuple"}
@@ -1283,7 +1288,7 @@ components:
       required: [device, state]
       properties:
         device: {type: string}
-        state: {type: string, enum: [pending, applied, overdue, dropped, superseded, left-out]}
+        state: {type: string, enum: [pending, applied, overdue, dropped, superseded, left-out, skipped, unproven]}
         no_vote: {type: boolean, description: "Only of a device over MQTT, which is not asked before a commit."}
         apart: {type: string, description: "Only if the part did not stand together with a timed hold of its stage, or may not have. It says why."}
     Tuple:

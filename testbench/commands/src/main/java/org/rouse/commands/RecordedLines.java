@@ -20,6 +20,7 @@ final class RecordedLines {
         List<Answer.Op> ops = all.stream()
                 .filter(op -> List.of("get", "put", "hold", "release").contains(op.op())
                         && !op.preempts()
+                        && !op.wayOut()
                         && playsBag.test(op.bag()))
                 .sorted(Comparator.comparingInt(op -> requireNonNullElse(op.stage(), 0)))
                 .toList();

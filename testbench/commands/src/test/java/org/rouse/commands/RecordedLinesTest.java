@@ -44,6 +44,9 @@ class RecordedLinesTest {
                 holder,
                 false,
                 false,
-                null);
+                null,
+                false,
+                null,
+                0);
     }
 }

@@ -47,6 +47,7 @@ final class TestNames {
             "dropped",
             "exempted",
             "withheld",
+            "unproven",
             "latched",
             "apart",
             "battery");

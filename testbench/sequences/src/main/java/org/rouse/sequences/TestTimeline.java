@@ -13,6 +13,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Derivation;
+import org.rouse.rules.Proofs;
 
 /** The newest steps of a test and what came of them, as a failure shows them. */
 final class TestTimeline {
@@ -61,8 +62,11 @@ final class TestTimeline {
                             + Protos.tuple(op.getEntry().getTuple())));
             return;
         }
-        String who =
-                decision.hasRule() ? "rule " + decision.getRule() : decision.hasKey() ? "the command" : "a follow-up";
+        String who = decision.hasRule()
+                ? "rule " + decision.getRule()
+                : decision.hasKey()
+                        ? "the command"
+                        : Proofs.isWayOut(decision.getFollows().getNumber()) ? "a way out" : "a follow-up";
         add("  " + who + (decision.getOutcome() == Outcome.COMMITTED ? " commits" : " aborts, " + refusal(decision)));
     }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param outcome {@code committed}, {@code aborted} or {@code refused}; from a look-up, {@code unknown} while it runs
  * @param follows of a follow-up, which has neither key nor rule: the commit whose lines after {@code then} it carries out
  * @param wasLeftOut of a follow-up: it delivers what that commit left out
+ * @param wayOut with that: they are the lines of the {@code else} of a proof
  * @param bag the one that is to blame
  * @param latchedBy of an abort: the {@code safety} commits whose latches stopped it; see {@link Transaction#resetting}
  * @param mayBeRepeat of a rule's commit: its match cannot be told from the one that committed before
@@ -27,6 +28,7 @@ public record Answer(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String rule,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String follows,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wasLeftOut,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wayOut,
         String building,
         @Nullable String txn,
         @Nullable String reason,
@@ -49,9 +51,12 @@ public record Answer(
         return outcome.equals("committed");
     }
 
-    /** Whether it committed, and every device has acted. */
+    /** Whether it committed, and every device has acted, on every proof that it waited for. */
     public boolean applied() {
-        return committed() && parts.stream().allMatch(part -> part.state().equals("applied"));
+        return committed()
+                && parts.stream()
+                        .allMatch(part ->
+                                part.state().equals("applied") || part.state().equals("skipped"));
     }
 
     /**
@@ -63,6 +68,8 @@ public record Answer(
      * @param heldBy the hold that kept the output at another value, or that keeps it after a release
      * @param noVote its device is reached over MQTT, and was not asked before the commit
      * @param leftOut of a command that says {@code if able}: the health for which its device was not asked
+     * @param wayOut it stands in the {@code else} of a proof, whose stages count from 1 again
+     * @param proof of an {@code rd} with a stage: the pattern for which that stage waits, for {@code withinMs}
      */
     public record Op(
             String op,
@@ -92,7 +99,14 @@ public record Answer(
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ifAble,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            String leftOut) {
+            String leftOut,
+
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wayOut,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String proof,
+
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long withinMs) {
         public Op {
             tuple = Bag.decimals(tuple);
         }
@@ -107,6 +121,7 @@ public record Answer(
 
     /**
      * A device's part, whose state is {@code pending} or {@code overdue}, and in the end {@code applied}, {@code dropped}, {@code superseded} or {@code left-out}.
+     * With a proof it can also end as {@code skipped} or {@code unproven}.
      *
      * @param apart why it did not stand together with a timed hold of its stage, or may not have
      * @param noVote as in {@link Op}

@@ -55,6 +55,8 @@ public final class Limits {
 
     /** How often {@code then} may stand in one transaction. */
     public static final int STAGES = 8;
+    /** How long a stage may wait for its proof. */
+    public static final Duration PROOF = Duration.ofHours(1);
     /** The time of a timed {@code hold}. */
     public static final Duration HOLD = Duration.ofDays(7);
 

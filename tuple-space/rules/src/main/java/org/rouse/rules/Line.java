@@ -24,7 +24,7 @@ public sealed interface Line {
     /** The same line on another bag. An {@code if} stays as it is. */
     Line on(String otherBag);
 
-    /** How often {@code then} stands above it. */
+    /** How often {@code then} stands above it. The {@code else} of a proof counts on from {@link Proofs#WAY_OUT}. */
     default int stage() {
         return 0;
     }
@@ -157,6 +157,31 @@ public sealed interface Line {
         @Override
         public Put on(String otherBag) {
             return new Put(write, otherBag, fields, lasts, stage, owner, underHolds, ifAble);
+        }
+    }
+
+    /**
+     * A sensor's reading for which a stage waits: {@code then when rd BAG (…) within 30s}. Its transaction does not read it. The stage's
+     * follow-up does.
+     */
+    record Proof(Seek read, int stage, Duration within) implements Line {
+        @Override
+        public String bag() {
+            return read.bag();
+        }
+
+        @Override
+        public Set<String> variables() {
+            return Set.of();
+        }
+
+        @Override
+        public Proof on(String otherBag) {
+            return reading(read.on(otherBag));
+        }
+
+        public Proof reading(Seek otherRead) {
+            return new Proof(otherRead, stage, within);
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.grammar.RuleLexer;
 import org.rouse.rules.grammar.RuleParser;
@@ -56,9 +57,36 @@ final class LineReader {
         return List.of(new Line.Seek(Line.Verb.DROP, bag, old), new Line.Put(bag, fields));
     }
 
+    /** What a {@code then} waits for, if anything. It begins the next stage. */
+    List<Line> proofs(RuleParser.ThenLineContext then, Stages stages, boolean strict) {
+        int stage = stages.then(number, strict, then.WHEN() != null);
+        List<Line> proofs = new ArrayList<>();
+        for (RuleParser.ProofContext proof : then.proof()) {
+            Duration within = Durations.parse(then.duration().getStart(), "the time for a proof", Limits.PROOF);
+            Line.Seek read = seek(Line.Verb.RD, proof.bag, proof.pattern(), false);
+            if (within.isZero()) {
+                throw new SyntaxException(number, "the time for a proof is longer than zero");
+            } else if (read.is(Line.Verb.OR)) {
+                throw new SyntaxException(number, "a proof has no alternatives; name one sensor, or write rd all");
+            } else if (!read.variables().isEmpty()) {
+                throw new SyntaxException(number, "a proof has no variables; test it against a constant, as in > 50");
+            } else if (Names.belongsToNoBuilding(read.bag()) || Names.isHealth(read.bag())) {
+                throw new SyntaxException(number, Proofs.notASensor(read.bag()));
+            }
+            proofs.add(new Line.Proof(read, stage, within));
+        }
+        return proofs;
+    }
+
     private Line line(RuleParser.LineContext line) {
         if (line instanceof RuleParser.SeekLineContext seek) {
-            return seek(seek);
+            Line.Verb verb = Line.Verb.valueOf(seek.verb.getText().toUpperCase(Locale.ROOT));
+            if (isIfAble(seek.ending())) {
+                throw new SyntaxException(
+                        number,
+                        "if able is for put, hold and release; to do without a sensor, write rd any or an or line");
+            }
+            return seek(verb, seek.bag, seek.pattern(), isUnderHolds(seek.ending()));
         }
         if (line instanceof RuleParser.PutLineContext put) {
             return new Line.Put(put.NAME().getText().intern(), values.all(fewEnough(put.value())))
@@ -129,32 +157,27 @@ final class LineReader {
         return lasts;
     }
 
-    private Line.Seek seek(RuleParser.SeekLineContext seek) {
-        Line.Verb verb = Line.Verb.valueOf(seek.verb.getText().toUpperCase(Locale.ROOT));
-        boolean quantified = seek.bag.getType() != RuleLexer.NAME;
+    private Line.Seek seek(Line.Verb verb, Token name, RuleParser.PatternContext pattern, boolean underHolds) {
+        boolean quantified = name.getType() != RuleLexer.NAME;
         String bag = quantified
-                ? seek.bag.getText().substring(3).replace('\u00A0', ' ').strip()
-                : seek.bag.getText().intern();
+                ? name.getText().substring(3).replace('\u00A0', ' ').strip()
+                : name.getText().intern();
         if (quantified && (verb != Line.Verb.RD || !Glob.isGlob(bag))) {
             throw new SyntaxException(number, "any and all stand between rd and a name with a * in it");
         }
         if (!quantified && Glob.isGlob(bag)) {
             throw Scope.misplacedGlob(bag, number);
         }
-        if (isIfAble(seek.ending())) {
-            throw new SyntaxException(
-                    number, "if able is for put, hold and release; to do without a sensor, write rd any or an or line");
-        }
-        if (isUnderHolds(seek.ending()) && (verb == Line.Verb.GET || verb == Line.Verb.DROP)) {
+        if (underHolds && (verb == Line.Verb.GET || verb == Line.Verb.DROP)) {
             throw new SyntaxException(number, "under holds is for a line that reads or commands an actuator");
         }
         onClock = bag.equals(Names.CLOCK);
-        List<Line.Field> fields = fields(seek.pattern());
+        List<Line.Field> fields = fields(pattern);
         return new Line.Seek(
-                seek.bag.getType() == RuleLexer.ANY_OF ? Line.Verb.OR : verb,
+                name.getType() == RuleLexer.ANY_OF ? Line.Verb.OR : verb,
                 bag.equals(Names.HEALTH) ? healthOf(fields.get(0)) : bag,
                 fields,
-                isUnderHolds(seek.ending()));
+                underHolds);
     }
 
     /** The share of the bag {@code health} that has the device, whose name may still hold placeholders. */

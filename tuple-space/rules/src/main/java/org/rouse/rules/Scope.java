@@ -45,7 +45,7 @@ final class Scope {
         }
         String bag = line.bag();
         if (bag != null) {
-            checkName(bag, line instanceof Line.Put || line.is(Line.Verb.RD) || line.is(Line.Verb.OR), number);
+            checkName(bag, !(line instanceof Line.Seek) || line.is(Line.Verb.RD) || line.is(Line.Verb.OR), number);
             checkBuiltIn(line, bag, number);
         }
         if (line instanceof Line.Put put && !put.owner().isEmpty()) {

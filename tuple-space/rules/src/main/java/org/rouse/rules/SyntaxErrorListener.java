@@ -24,6 +24,7 @@ final class SyntaxErrorListener {
             "release",
             "as",
             "then",
+            "within",
             "alarm",
             "measured",
             "named",
@@ -98,6 +99,9 @@ final class SyntaxErrorListener {
         }
         if (context instanceof RuleParser.ScheduleStatementContext) {
             return "schedule b1/hours holds \"mon-fri 06:30-18:30\" except \"12-25\"";
+        }
+        if (context instanceof RuleParser.ThenLineContext || context instanceof RuleParser.ProofContext) {
+            return Proofs.EXAMPLE;
         }
         if (context instanceof RuleParser.TuningContext) {
             return PiBlock.EXAMPLE;

@@ -16,6 +16,7 @@ import org.rouse.rules.Names;
 import org.rouse.rules.Operator;
 import org.rouse.rules.PiBlock;
 import org.rouse.rules.Priority;
+import org.rouse.rules.Proofs;
 import org.rouse.rules.Rule;
 import org.rouse.rules.UnvotedLines;
 import org.rouse.tuples.Condition;
@@ -50,6 +51,10 @@ final class RuleCheck {
     }
 
     void line(Line line, int number, List<Line> when) {
+        if (line instanceof Line.Proof proof) {
+            proof(proof.read(), number, when);
+            return;
+        }
         String arithmetic = objectionToArithmetic(line);
         if (arithmetic != null) {
             mistakes.add(file, number, arithmetic);
@@ -75,6 +80,17 @@ final class RuleCheck {
                     number,
                     "loop",
                     () -> "this put on " + bag + " can match the rule's own when, so the rule may set itself off");
+        }
+    }
+
+    private void proof(Line.Seek read, int number, List<Line> when) {
+        SiteDevice device = inventory.device(read.bag());
+        Point point = device == null ? null : device.point(String.valueOf(pointNamedBy(read)));
+        if (point == null ? inventory.deviceNames().has(read.bag()) : point.role() == Point.Role.SENSOR) {
+            line(read, number, when);
+        } else {
+            String what = point == null ? read.bag() : point.name() + " of " + read.bag();
+            mistakes.add(file, number, "proof", () -> Proofs.notASensor(what));
         }
     }
 

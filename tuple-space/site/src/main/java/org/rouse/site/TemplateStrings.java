@@ -46,7 +46,9 @@ final class TemplateStrings {
         if (line instanceof Line.Seek seek) {
             return seek.withFields(seek.fields().stream().map(this::filled).toList());
         }
-        return line.withExpressions(this::filled);
+        return line instanceof Line.Proof proof
+                ? proof.reading((Line.Seek) filled(proof.read()))
+                : line.withExpressions(this::filled);
     }
 
     /** The same list if no string has a variable, since a template's bags then share it. */

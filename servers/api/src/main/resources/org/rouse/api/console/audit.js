@@ -14,7 +14,7 @@ const KINDS = [['', 'All'], ['action', 'Actions'], ['transaction', 'Transactions
 function particulars({building, priority, change, decision, alarm, action}) {
   if (decision) {
     const {by, outcome, follows, rule, key, ops, why, txn} = decision;
-    return {by, what: outcome, subject: follows ? `${decision.was_left_out ? 'left out' : 'then'} of ${follows}` : rule ?? `key ${key}`, priority,
+    return {by, what: outcome, subject: follows ? `${decision.was_left_out ? 'left out' : decision.way_out ? 'else' : 'then'} of ${follows}` : rule ?? `key ${key}`, priority,
       detail: outcome === 'committed' ? ops.map(opText).join('; ') : verdict(decision), why, id: txn};
   }
   if (alarm) {

@@ -28,7 +28,7 @@ export const note = (...text) => tag('p', {class: 'note'}, text);
 export const card = (title, ...body) => tag('section', {}, title && tag('h2', {}, title), body);
 
 const GOOD = ['ok', 'up', 'committed', 'met', 'enabled', 'applied', 'on', 'saved', 'done'];
-const BAD = ['down', 'aborted', 'refused', 'overdue', 'dropped', 'left-out', 'silent', 'fault', 'low', 'low-battery', 'not met', 'leaderless',
+const BAD = ['down', 'aborted', 'refused', 'overdue', 'dropped', 'left-out', 'unproven', 'silent', 'fault', 'low', 'low-battery', 'not met', 'leaderless',
   'unserved', 'unreachable', 'unheard', 'radio', 'halted', 'safety', 'raised', 'missed', 'repeat', 'blocked', 'unworkable', 'error',
   'critical', 'high', 'failed'];
 const QUIET = ['not reached', 'elsewhere', 'unknown', 'bound', 'out-of-service', 'off', 'sending'];

@@ -68,7 +68,8 @@ export const verdict = ({outcome, txn, reason, bag, detail}) =>
   joined(outcome, txn && ` ${txn}`, reason && `: ${reason}`, bag && ` at ${bag}`, detail && ` (${detail})`);
 
 export const opText = ({held_by: holder, ...op}) => joined(
-  op.stage && 'then ', `${op.op} ${op.bag}`, op.tuple?.length && ` ${tuple(op.tuple)}`, op.for_ms && ` for ${written(op.for_ms)}`,
+  op.stage && (op.way_out ? 'else ' : op.proof ? 'then when ' : 'then '), `${op.op} ${op.bag}`, op.tuple?.length && ` ${tuple(op.tuple)}`,
+  op.proof && ` ${op.proof} within ${written(op.within_ms)}`, op.for_ms && ` for ${written(op.for_ms)}`,
   op.owner && ` as ${op.owner}`, op.if_able && ' if able', op.priority && ` at the priority ${op.priority}`,
   op.left_out && `, left out (${op.left_out})`, op.no_vote && ', with no vote', op.preempts && ', for the safety put',
   op.ends_nothing && ', which found no such hold and released nothing',

@@ -131,7 +131,7 @@ async function follow(entry, first) {
     const caveats = answer.ops.filter(op => op.held_by || op.ends_nothing).map(op => `: ${opText(op)}`);
     const text = answer.txn + caveats.join('');
     const everyMs = Math.min(...states.map(state => FOLLOW_EVERY_MS[state] ?? Infinity));
-    show(entry, ['committed', ...states], text, {isFine: caveats.length === 0 && states.every(state => state === 'applied')});
+    show(entry, ['committed', ...states], text, {isFine: caveats.length === 0 && states.every(state => ['applied', 'skipped'].includes(state))});
     if (everyMs === Infinity) {
       return;
     }

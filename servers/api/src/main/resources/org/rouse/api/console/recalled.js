@@ -70,7 +70,7 @@ export function pastDecisions(memory, search, status) {
   return card(`From the history of ${search}`, trouble && note(trouble), table([
     ['Transaction', one => one.txn],
     ['Decided', one => dateAndTime(one.decided)],
-    ['Rule or key', one => one.rule ? link('why', one.rule) : one.key ?? `${one.was_left_out ? 'left out' : 'a later stage'} of ${one.follows}`],
+    ['Rule or key', one => one.rule ? link('why', one.rule) : one.key ?? `${one.was_left_out ? 'left out' : one.way_out ? 'the else' : 'a later stage'} of ${one.follows}`],
     ['Token', one => one.by ?? ''],
     ['Outcome', one => [badge(one.outcome), ' ', one.may_be_repeat || one.may_have_missed ? one.detail : one.reason]],
     ['Lines', one => (one.ops ?? []).map(opText).join('; '), 'code'],

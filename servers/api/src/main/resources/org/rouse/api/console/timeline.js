@@ -36,6 +36,7 @@ export function drawTimeline(txn) {
       txn.set_off_us !== null && txn.begun_us - txn.set_off_us >= 1000
         && ` It had been set off ${between(txn.set_off_us, txn.begun_us)} before it began.`,
       ['dropped', 'superseded', 'left-out'].flatMap(state => (txn[state.replace('-', '_')] ?? []).flatMap(bag => [' Its part on ', link('why', bag), ' was ', badge(state), '.'])),
+      txn.unproven && [' It is ', badge('unproven'), ': the lines after its proof were given up, for those of its else.'],
       (txn.apart ?? []).map(sentence => ` ${sentence}`),
       txn.parts.length > MOST_ROWS && ` These are the first ${MOST_ROWS} of its ${txn.parts.length} parts.`),
     table([

@@ -34,6 +34,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.PairedHolds;
 import org.rouse.rules.Priority;
+import org.rouse.rules.Proofs;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.TiedLines;
@@ -291,6 +292,9 @@ public final class PlanCompiler {
             }
             if (PairedHolds.objection(rule) != null) {
                 plan(home).setMayEndApart(true);
+            }
+            if (Proofs.areIn(rule.actions())) {
+                plan(home).setHasProofs(true);
             }
             if (rule.acrossSites()) {
                 plan(home).setHasAcrossSites(true);

@@ -162,6 +162,10 @@ final class RuleShapes {
         if (line instanceof Line.Put put) {
             return put.as("").on(bag).withFields(keepsFields ? put.fields() : List.of());
         }
+        if (line instanceof Line.Proof proof) {
+            return proof.reading(
+                    proof.read().on(bag).withFields(keepsFields ? proof.read().fields() : List.of()));
+        }
         return line instanceof Line.Seek seek ? seek.on(bag).withFields(keepsFields ? seek.fields() : List.of()) : line;
     }
 

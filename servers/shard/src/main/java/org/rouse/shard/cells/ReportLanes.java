@@ -114,8 +114,8 @@ final class ReportLanes {
 
     private static void addInputs(Rule rule, Collection<String> bags) {
         for (Line line : rule.lines()) {
-            if (line instanceof Line.Seek seek) {
-                bags.add(seek.bag());
+            if (line instanceof Line.Seek || line instanceof Line.Proof) {
+                bags.add(line.bag());
             }
         }
     }

@@ -173,7 +173,7 @@ public final class LeaderHealth {
                         status.addAlarms(deviceAlarms.alarm(InterlockStatus.ALARM_KIND, interlock, text, nowUs)));
         for (StagedPart part : waiting()) {
             long dueUs = part.getSinceSteadyUs() + WAITING_ALARM_US;
-            if (dueUs < nowUs) {
+            if (dueUs < nowUs && !part.getAwaitsProof()) {
                 status.addAlarms(deviceAlarms
                         .alarm(
                                 "waiting",

@@ -9,6 +9,7 @@ import java.util.OptionalInt;
 import org.rouse.messages.proto.Reason;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
+import org.rouse.rules.Proofs;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.matching.Bags;
@@ -77,7 +78,7 @@ abstract sealed class LoggedRule extends Control permits ControlLoop, WatchingRu
     /** The lines that change something, with their values. */
     static String deeds(List<Line> lines, Map<String, Value> values) {
         return lines.stream()
-                .filter(Line.Put.class::isInstance)
+                .filter(line -> line instanceof Line.Put && line.stage() < Proofs.WAY_OUT)
                 .map(line -> ((Line.Put) line)
                         .inStage(0)
                         .withExpressions(expression -> new Expression.Literal(expression.evaluate(values))))

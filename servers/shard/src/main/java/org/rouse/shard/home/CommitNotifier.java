@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.Proofs;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.participant.TimedParts;
@@ -20,8 +21,10 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.SpreadCommit;
+import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.proto.Timing;
 import org.rouse.shard.proto.WatchedWrite;
+import org.rouse.shard.state.ProofWaits;
 import org.rouse.shard.state.StageTimings;
 import org.rouse.shard.state.StagedParts;
 
@@ -130,10 +133,15 @@ public final class CommitNotifier {
         }
     }
 
-    /** The first stage of a commit of this shard's that is not known to be over everywhere. If that is timed, it starts now at the latest. */
+    /** The first stage of a commit of this shard's that is not known to be over everywhere. If that is timed, it starts now at the latest. Zero while its sensor shows no proof. */
     int openStage(TxnId txn) {
         int stage = firstUnfinishedAtThisSite(txn);
         stage = stage == 0 ? 0 : Math.min(stage, context.state().parcels().firstUnfinished(txn));
+        List<StagedPart> awaited = ProofWaits.awaited(context.state(), txn);
+        if (ProofWatch.unshown(context.state(), awaited) != null
+                && awaited.get(0).getStage().getNumber() == stage) {
+            return 0;
+        }
         if (stage > 0
                 && stage != StagedParts.NO_STAGE
                 && txn.getHome().equals(context.building())
@@ -146,7 +154,8 @@ public final class CommitNotifier {
     /** The same, leaving aside the commit's parcels. */
     int firstUnfinishedAtThisSite(TxnId txn) {
         int stage = context.state().staged().firstUnfinished(txn);
-        for (Delivery delivery : of(txn)) {
+        boolean isWayOut = Proofs.isWayOut(stage);
+        for (Delivery delivery : isWayOut ? List.<Delivery>of() : of(txn)) {
             stage = Math.min(stage, delivery.getLast().getStage());
         }
         return stage;

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
@@ -22,6 +23,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.outputs.ProofClause;
 import org.rouse.shard.participant.WorkKind;
 import org.rouse.shard.proto.Conclusion;
 import org.rouse.shard.proto.Decided;
@@ -32,6 +34,7 @@ import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.proto.StagesDated;
 import org.rouse.shard.state.Ops;
+import org.rouse.shard.state.ProofWaits;
 import org.rouse.shard.state.StagedParts;
 
 /**
@@ -76,6 +79,10 @@ public final class FollowUps {
         /** When this leader saw that the decision was committed. */
         @Nullable
         Long committedUs;
+
+        /** The latest follow-up, unless it has committed. */
+        @Nullable
+        HomeTransaction attempt;
     }
 
     private record Told(int stage, List<StagedPart> waiting) {}
@@ -164,8 +171,9 @@ public final class FollowUps {
     }
 
     private void carryOn(TxnId txn) {
+        watchProof(txn);
         for (StagedPart part : context.state().staged().of(txn)) {
-            if (!part.getSuperseded().isEmpty()) {
+            if (!part.getSuperseded().isEmpty() && !part.getAwaitsProof()) {
                 recordSuperseded(home, part);
             }
         }
@@ -201,6 +209,22 @@ public final class FollowUps {
         }
     }
 
+    private void watchProof(TxnId txn) {
+        for (StagedPart part : ProofWaits.awaited(context.state(), txn)) {
+            context.wakeups().add(part.getBag(), new ProofNews(this, txn));
+            HomeTransaction attempt = course(txn).attempt;
+            ProofWatch.endIfOver(home, txn, attempt == null ? null : attempt.hindrance());
+        }
+    }
+
+    /** A record, so that a commit waits only once for a sensor's next reading. */
+    private record ProofNews(FollowUps followUps, TxnId txn) implements Runnable {
+        @Override
+        public void run() {
+            followUps.changed(txn);
+        }
+    }
+
     /** Returns false if some shard has yet to tell what it owes. */
     private boolean addPartsAbroad(TxnId txn, int stage, List<StagedPart> parts) {
         for (Delivery delivery : context.state().deliveries().getOrDefault(txn, List.of())) {
@@ -218,7 +242,9 @@ public final class FollowUps {
     /** Settles what the next attempt has, and when it begins. */
     private void planNext(Tries tries, List<StagedPart> parts, HomeTransaction failed) {
         Progress obstacle = failed.obstacle();
-        boolean someAnswer = obstacle.getAbsentCount() > 0 && obstacle.getAbsentCount() < parts.size();
+        boolean someAnswer = obstacle.getAbsentCount() > 0
+                && obstacle.getAbsentCount() < parts.size()
+                && !parts.get(0).getAwaitsProof();
         if (someAnswer) {
             tries.leftOut.addAll(obstacle.getAbsentList());
         } else {
@@ -257,12 +283,14 @@ public final class FollowUps {
 
             @Override
             public boolean stillWants() {
-                return parts.stream()
-                        .filter(part -> Names.belongsToNoBuilding(part.getBag())
-                                || Names.building(part.getBag()).equals(context.building()))
-                        .allMatch(part -> context.state().staged().on(part.getBag()).stream()
-                                .anyMatch(now -> now.getStage().equals(part.getStage())
-                                        && now.getOpsList().equals(part.getOpsList())));
+                return (!first.getAwaitsProof()
+                                || ProofClause.isOpen(context.state(), first.getStage(), context.steadyUs()))
+                        && parts.stream()
+                                .filter(part -> Names.belongsToNoBuilding(part.getBag())
+                                        || Names.building(part.getBag()).equals(context.building()))
+                                .allMatch(part -> context.state().staged().on(part.getBag()).stream()
+                                        .anyMatch(now -> now.getStage().equals(part.getStage())
+                                                && now.getOpsList().equals(part.getOpsList())));
             }
 
             @Override
@@ -270,6 +298,7 @@ public final class FollowUps {
                 if (decision != null && decision.getOutcome() == Outcome.COMMITTED) {
                     course.tries.remove(first.getStage().getNumber());
                     course.abroad.clear();
+                    course.attempt = null;
                     home.parcels.release(first.getStage());
                     onCommit.accept(decision);
                 } else {
@@ -277,14 +306,16 @@ public final class FollowUps {
                 }
             }
         };
-        List<Line> lines = parts.stream()
-                .flatMap(part -> part.getOpsList().stream())
-                .map(Ops::line)
+        List<Line> lines = Stream.concat(
+                        parts.stream().flatMap(ProofWatch::reads),
+                        parts.stream()
+                                .flatMap(part -> part.getOpsList().stream())
+                                .map(Ops::line))
                 .toList();
         Decided cause = Decided.newBuilder()
                 .setDecision(Decision.newBuilder().setFollows(first.getStage()))
                 .build();
-        home.begin(
+        course.attempt = home.begin(
                 new TransactionSpec(
                         new Program(List.of(), lines),
                         Map.of(),

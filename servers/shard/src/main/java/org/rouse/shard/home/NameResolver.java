@@ -13,12 +13,14 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Glob;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.Proofs;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.SiteMap;
 import org.rouse.shard.leading.LeaderContext;
@@ -178,6 +180,16 @@ public final class NameResolver {
                 }
             }
         }
+        List<Op> proofs = new ArrayList<>(0);
+        for (Line line : actions) {
+            if (line instanceof Line.Proof proof) {
+                proofs.add(ProofWatch.op(proof));
+                if (!ProofWatch.isOnASensor(context.plan(), proof.bag(), ProofWatch.op(proof))) {
+                    return new Invalid(proof.bag(), Proofs.notASensor("what this proof reads"));
+                }
+            }
+        }
+        program.proofs = proofs;
         Script script = Script.of(
                 context.building(),
                 program.when,

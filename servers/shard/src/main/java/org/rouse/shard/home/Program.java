@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.Op;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
@@ -36,6 +37,9 @@ public final class Program {
 
     @Nullable
     Script script;
+
+    /** Those of its script, which binds none of them. */
+    List<Op> proofs = List.of();
 
     long siteVersion;
     SiteMap sites = SiteMap.FLAT;

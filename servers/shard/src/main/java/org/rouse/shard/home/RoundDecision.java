@@ -62,7 +62,7 @@ final class RoundDecision {
             branches.eventsLastUntilUs().ifPresent(owed::setEventsLastUntilUs);
         }
         transaction.commit(
-                script.inLineOrder(ops),
+                ProofWatch.among(transaction.work.program().proofs, script.inLineOrder(ops)),
                 branches.voteAgeMs(),
                 owed.build(),
                 script.sent().isEmpty() ? Map.of() : Bindings.read(values.bound()));

@@ -95,7 +95,7 @@ record Script(
         for (Line line : actions) {
             if (line instanceof Line.Put put && isSent.test(put)) {
                 farPuts.add(put);
-            } else {
+            } else if (!(line instanceof Line.Proof)) {
                 lines.add(line);
             }
         }
@@ -110,9 +110,8 @@ record Script(
         List<String> otherBuildings = new ArrayList<>(0);
         Set<String> seen = new HashSet<>();
         Set<String> exact = new LinkedHashSet<>();
-        boolean staged = false;
+        boolean staged = Lists.any(actions, line -> line.stage() > 0);
         for (Line line : far.written()) {
-            staged |= line.stage() > 0;
             for (String variable : line.variables()) {
                 if (!seen.add(variable) || when.isEmpty()) {
                     exact.add(variable);

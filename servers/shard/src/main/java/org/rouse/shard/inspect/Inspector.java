@@ -140,6 +140,7 @@ public final class Inspector {
                 .addAllDropped(unapplied.getDroppedList())
                 .addAllSuperseded(unapplied.getSupersededList())
                 .addAllLeftOut(unapplied.getLeftOutList())
+                .setUnproven(unapplied.getUnproven() > 0)
                 .addAllApart(unapplied.getApartList().stream()
                         .map(TimedParts::sentence)
                         .toList())

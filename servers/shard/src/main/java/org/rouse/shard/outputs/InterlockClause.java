@@ -127,14 +127,15 @@ final class InterlockClause {
         return interlock.exempts(commands.safetyRule());
     }
 
-    /** A follow-up does not heed what is owed, which has its own later stages in it. Each of those is judged in its turn. */
+    /** A follow-up does not heed what is owed, which has its own later stages in it. Each of those is judged in its turn, and so is what awaits a proof. */
     private InterlockJudge.@Nullable Refusal judge(Interlock interlock, Predicate<Claim> counts) {
         return InterlockJudge.judge(interlock, requireNonNull(writes.get(interlock)), (device, point) -> {
             Output output = outputs.get(device, point);
             return (leftOut.contains(device) ? output.outlook().absent() : output.outlook())
                     .with(
                             output.owed().stream()
-                                    .filter(owed -> !kind.isFollowUp())
+                                    .filter(owed ->
+                                            !kind.isFollowUp() && !owed.part().getAwaitsProof())
                                     .map(owed -> PriorityLayers.asPlayed(
                                             owed.op(), owed.part().getUrgency()))
                                     .toList(),

@@ -36,6 +36,7 @@ public final class Judge {
     /** Each effect on a device must name a point that allows it. */
     public static Judgment judge(BuildingOutputs outputs, Commands asked, WorkKind kind) {
         Judgment.Objection spent = StageClause.spent(outputs, asked);
+        spent = spent != null ? spent : ProofClause.objection(outputs, asked);
         if (spent != null) {
             return spent;
         }
@@ -46,15 +47,18 @@ public final class Judge {
         List<Effect> bound = on(devices, asked.bound());
         List<Effect> step = HoldClause.completed(outputs, asked.with(bound, asked.step()), kind, devices);
         Commands commands = asked.with(bound, on(devices, step));
-        for (Clause clause : CLAUSES) {
-            Judgment.Objection objection = clause.judge(outputs, commands, kind);
-            if (objection != null) {
-                return objection;
+        for (Commands course : ProofClause.courses(commands)) {
+            for (Clause clause : CLAUSES) {
+                Judgment.Objection objection = clause.judge(outputs, course, kind);
+                if (objection != null) {
+                    return objection;
+                }
             }
         }
         return new Judgment.Allow(
                 step,
-                InterlockClause.exemptions(outputs, commands, kind),
+                InterlockClause.exemptions(
+                        outputs, ProofClause.courses(commands).get(0), kind),
                 InterlockClause.isExposed(outputs, commands, kind));
     }
 

@@ -35,7 +35,8 @@ final class StageClause {
         for (Map.Entry<String, List<Effect>> bag :
                 Commands.byBag(commands.all()).entrySet()) {
             List<Tuple> asked = bag.getValue().stream()
-                    .filter(effect -> !(effect instanceof Effect.Hold hold && hold.preempts() != null))
+                    .filter(effect -> effect.eventual().writes()
+                            && !(effect instanceof Effect.Hold hold && hold.preempts() != null))
                     .map(effect -> Ops.entry(effect).tuple())
                     .toList();
             List<Tuple> owed = outputs.state().staged().on(bag.getKey()).stream()
@@ -63,12 +64,13 @@ final class StageClause {
                 && outputs.nowUs() - outputs.state().device(owed.getBag()).diagnosedUs() < KEPT_US;
     }
 
-    /** Only a {@code safety} transaction passes an owed command, and only one of lower priority. */
+    /** Only a {@code safety} transaction passes an owed command, and only one of lower priority. One that awaits a proof keeps nothing. */
     static Judgment.@Nullable Objection kept(BuildingOutputs outputs, Commands commands, WorkKind kind) {
         for (Effect effect : kind.finishesACommit() ? List.<Effect>of() : commands.step()) {
             for (Output.Owed owed : outputs.get(effect).owed()) {
                 StagedPart part = owed.part();
-                if ((!commands.isSafety() || part.getUrgency() == Urgency.SAFETY)
+                if (!part.getAwaitsProof()
+                        && (!commands.isSafety() || part.getUrgency() == Urgency.SAFETY)
                         && (LeftOut.is(part)
                                 ? goesFirst(outputs, owed.op(), commands.op(effect))
                                 : !part.hasCommittedSteadyUs()

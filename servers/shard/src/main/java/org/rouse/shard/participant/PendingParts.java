@@ -9,6 +9,7 @@ import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.SlowCommits;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Settled;
+import org.rouse.shard.state.ProofWaits;
 import org.rouse.shard.state.StagedParts;
 
 /** Tells which of this shard's devices have yet to apply a commit. */
@@ -36,6 +37,7 @@ public final class PendingParts {
             Set<String> told = new HashSet<>(settled.getPendingList());
             told.addAll(settled.getOverdueList());
             context.state().staged().of(txn).stream()
+                    .filter(part -> !ProofWaits.onlyWatches(part))
                     .map(StagedParts::nameInCommit)
                     .filter(told::add)
                     .forEach(settled::addPending);

@@ -83,6 +83,7 @@ final class FrozenStores {
                         .addAllSuperseded(parts.getSupersededList())
                         .addAllLeftOut(parts.getLeftOutList())
                         .addAllApart(parts.getApartList())
+                        .setUnproven(parts.getUnproven())
                         .addAllPending(unfinished.devicesOf(answer.getDecision()));
             }
         }

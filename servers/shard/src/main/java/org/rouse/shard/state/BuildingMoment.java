@@ -83,7 +83,7 @@ public final class BuildingMoment {
         List<StagedPart> owed = List.copyOf(later.staged.all());
         UnfinishedStages.Builder stages = beforeCarryingOut(later, owed);
         later.staged.forgetAll();
-        owed.forEach(part -> stages.addParts(carryOut(later, part, storeIds)));
+        owed.forEach(part -> stages.addParts(part.getAwaitsProof() ? part : carryOut(later, part, storeIds)));
 
         stores.replaceAll(
                 (bag, before) -> after(before, taken.getOrDefault(bag, Set.of()), later.shardBags.entries(bag)));

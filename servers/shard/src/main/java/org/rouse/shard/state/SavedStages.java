@@ -62,12 +62,13 @@ public final class SavedStages {
         }
         state.staged.forgetAll();
         for (StagedPart part : saved.getPartsList()) {
-            if (state.plan.stores().contains(part.getBag())) {
+            if (state.plan.stores().contains(part.getBag()) && !part.getAwaitsProof()) {
                 part.getOpsList()
                         .forEach(op -> state.shardBags.remove(
                                 part.getBag(), op.getEntry().getId()));
             }
-            if (state.plan.owns(part.getBag())) {
+            // Without its proof's part, a stage and its way out would both run.
+            if (state.plan.owns(part.getBag()) || part.getProofsCount() > 0) {
                 state.staged.add(restored(state, part, steadyUs, wallUs));
             }
         }

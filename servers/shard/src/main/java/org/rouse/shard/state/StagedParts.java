@@ -98,8 +98,8 @@ public final class StagedParts {
     /** The parts of one stage that have yet to be sent, and those that hold it up. */
     public List<StagedPart> waitingIn(TxnId txn, int stage) {
         return of(txn).stream()
-                .filter(part ->
-                        part.getStage().getNumber() == stage && (part.getOpsCount() > 0 || holdsUpItsStage(part)))
+                .filter(part -> part.getStage().getNumber() == stage
+                        && (part.getOpsCount() + part.getProofsCount() > 0 || holdsUpItsStage(part)))
                 .toList();
     }
 
@@ -107,9 +107,10 @@ public final class StagedParts {
     public int firstUnfinished(TxnId txn) {
         int first = NO_STAGE;
         for (StagedPart part : of(txn)) {
-            if (!part.getIsPassed()
-                    || part.getAwaitsAlarm() != 0
-                    || !part.getSuperseded().isEmpty()) {
+            if (!part.getIsGivenUp()
+                    && (!part.getIsPassed()
+                            || part.getAwaitsAlarm() != 0
+                            || !part.getSuperseded().isEmpty())) {
                 first = Math.min(first, part.getStage().getNumber());
             }
         }
@@ -466,7 +467,8 @@ public final class StagedParts {
         Set<List<?>> kept = new HashSet<>();
         saved.forEach(part -> kept.add(List.of(part.getStage(), nameInCommit(part))));
         for (StagedPart part : all()) {
-            if ((part.getOpsCount() > 0 || !part.getSuperseded().isEmpty())
+            if ((part.getOpsCount() + part.getProofsCount() > 0
+                            || !part.getSuperseded().isEmpty())
                     && !kept.contains(List.of(part.getStage(), nameInCommit(part)))) {
                 state.unapplied.superseded(part.getStage().getTxn(), nameInCommit(part));
             }
@@ -551,12 +553,18 @@ public final class StagedParts {
         return part.getOpsCount() == 0
                 && part.getSuperseded().isEmpty()
                 && part.getAwaitsAlarm() == 0
+                && !part.getAwaitsProof()
                 && (device == null
                         || LeftOut.is(part)
-                        || (part.getIfAble() && part.getNumber() == 0)
+                        || ((part.getIfAble() || part.getIsGivenUp()) && part.getNumber() == 0)
                         || (device.loggedSample > 0
                                 && !part.getAwaitsJoin()
                                 && !device.pending.containsKey(part.getNumber())));
+    }
+
+    void change(StagedPart part, StagedPart.Builder into) {
+        List<StagedPart> parts = requireNonNull(byBag.get(part.getBag()));
+        replace(parts, parts.indexOf(part), into);
     }
 
     private void replace(List<StagedPart> parts, int index, StagedPart.Builder part) {

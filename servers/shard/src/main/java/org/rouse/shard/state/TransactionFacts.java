@@ -107,6 +107,7 @@ final class TransactionFacts {
                         decided.getDecision().getRule(),
                         decided.getSteadyUs());
             }
+            ProofWaits.committed(state, decided);
             SafetyCommands.note(
                     state,
                     ops,
@@ -124,6 +125,9 @@ final class TransactionFacts {
             StageTimings.promise(state, txn, timings);
         } else {
             state.aborted++;
+            if (follows != null && decided.getDecision().getReason() == Reason.UNPROVEN) {
+                ProofWaits.fail(state, follows, decided.getSteadyUs());
+            }
             if (follows != null && decided.getDecision().getReason() == Reason.SUPERSEDED) {
                 state.staged.recorded(
                         follows,
@@ -246,6 +250,9 @@ final class TransactionFacts {
             boolean supersedes) {
         state.unapplied.forgetOld(steadyUs);
         for (Op op : ops) {
+            if (supersedes) {
+                ProofWaits.commanded(state, op, txn, follows, urgency);
+            }
             BagRef bag = new BagRef(op.getBag());
             if (!Ops.writes(op) || op.getStage() > 0 || op.getBag().equals(Names.ALARMS) || !bag.isOwn(state)) {
                 continue;

@@ -71,7 +71,17 @@ public final class UnappliedParts {
         note(Settled.newBuilder().setTxn(txn).addLeftOut(device).build());
     }
 
+    /** Zero is for a proof that came. After a restore a commit may take the other course. */
+    void noteProof(TxnId txn, int failedStage) {
+        if (failedStage != of(txn).getUnproven()) {
+            byTxn.put(
+                    txn,
+                    of(txn).toBuilder().setTxn(txn).setUnproven(failedStage).build());
+        }
+    }
+
     void restore(KeyAnswer saved) {
+        noteProof(saved.getDecision().getTxn(), saved.getUnproven());
         note(Settled.newBuilder()
                 .setTxn(saved.getDecision().getTxn())
                 .addAllDropped(saved.getDroppedList())
@@ -99,6 +109,7 @@ public final class UnappliedParts {
                         .addAllSuperseded(union(known.getSupersededList(), news.getSupersededList()))
                         .addAllLeftOut(union(known.getLeftOutList(), news.getLeftOutList()))
                         .addAllLate(union(known.getLateList(), news.getLateList()))
+                        .setUnproven(known.getUnproven())
                         .addAllApart(union(known.getApartList(), news.getApartList()))
                         .build());
     }

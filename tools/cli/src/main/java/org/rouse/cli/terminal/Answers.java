@@ -18,7 +18,8 @@ public final class Answers {
     /** Its rule, its key or the commit that it follows. */
     public static String cause(Answer answer) {
         if (answer.follows() != null) {
-            return (answer.wasLeftOut() ? "left out of " : "then of ") + answer.follows();
+            return (answer.wasLeftOut() ? "left out of " : answer.wayOut() ? "else of " : "then of ")
+                    + answer.follows();
         }
         return Objects.requireNonNullElse(answer.rule(), "key " + answer.key());
     }
@@ -49,7 +50,11 @@ public final class Answers {
     }
 
     public static String op(Answer.Op op) {
-        return (op.stage() == null ? "" : "then ")
+        if (op.proof() != null) {
+            return "then when " + line(op) + " " + op.proof() + " within "
+                    + Durations.print(Duration.ofMillis(op.withinMs()));
+        }
+        return (op.stage() == null ? "" : op.wayOut() ? "else " : "then ")
                 + line(op)
                 + (op.priority() == null ? "" : " at the priority " + op.priority())
                 + (op.leftOut() == null ? "" : ", left out (" + op.leftOut() + ")")

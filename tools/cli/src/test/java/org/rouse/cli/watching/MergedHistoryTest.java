@@ -57,6 +57,7 @@ class MergedHistoryTest {
                 "r",
                 null,
                 false,
+                false,
                 home(second),
                 null,
                 null,

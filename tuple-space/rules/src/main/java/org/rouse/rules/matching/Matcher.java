@@ -130,9 +130,12 @@ public final class Matcher {
         }
     }
 
-    /** For an {@code if} or a {@code put}. */
+    /** For an {@code if} or a {@code put}. A proof asks nothing yet. */
     private boolean workOut(Line line) {
         try {
+            if (line instanceof Line.Proof) {
+                return true;
+            }
             if (line instanceof Line.If test) {
                 work += 1 + operations(test.left()) + operations(test.right());
                 return test.holds(bindings);
