@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingPlan;
@@ -53,27 +54,24 @@ class MissedTest {
 
     /** overflow-in-a-pause-makes-a-miss */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void readingsThatASensorPassedOverInAPauseMakeNoSureMiss(boolean areOvertaken) {
-        TestCampus campus = new TestCampus(LASTING);
+    @CsvSource({"FIT, false, false", "OVERFLOW, false, true", "OVERFLOW, true, true"})
+    void readingsThatASensorPassedOverInAPauseMakeNoSureMiss(Sample.Kind kind, boolean isOvertaken, boolean isInDoubt) {
+        TestCampus campus = paused(LASTING);
         TestGateway cell = campus.gateway("a");
-        campus.ask("a", ShardRequest.newBuilder().setMend(Mend.newBuilder().setPause(Pause.getDefaultInstance())));
+        cell.send("a/co2", sample(1, 0, 0));
+        cell.send("a/co2", sample(2, 1, 0));
         campus.pass(20_000);
-        GatewayItem.Builder overflow = GatewayItem.newBuilder()
-                .setSample(Sample.newBuilder()
-                        .setNumber(2)
-                        .setKind(Sample.Kind.OVERFLOW)
-                        .setAgeMs(9_900));
+        GatewayItem.Builder between = GatewayItem.newBuilder()
+                .setSample(Sample.newBuilder().setNumber(4).setKind(kind).setAgeMs(0));
 
-        cell.send("a/co2", sample(1, 11, 10_000));
-        cell.send("a/co2", areOvertaken ? sample(3, 0, 0) : overflow);
-        cell.send("a/co2", areOvertaken ? overflow : sample(3, 0, 0));
+        GatewayItem.Builder end = sample(5, 0, 0);
+        cell.send("a/co2", sample(3, 11, 10_000), isOvertaken ? end : between, isOvertaken ? between : end);
         campus.pass(30_000);
 
         assertThat(campus.decisions)
                 .filteredOn(decision -> decision.getReason() == Reason.MISSED)
                 .isNotEmpty()
-                .allMatch(Decision::getMayHaveMissed);
+                .allMatch(decision -> decision.getMayHaveMissed() == isInDoubt);
     }
 
     /** A new leader's clock may be behind the last one's, which dates a reading as a greater age does. */
@@ -366,7 +364,7 @@ class MissedTest {
 
     @Test
     void aSampleThatWasOvertakenAsAPauseBeganIsNotPassedOver() {
-        TestCampus campus = paused();
+        TestCampus campus = paused(SMOKE);
         campus.gateway("a").send("a/co2", reading(2, 0));
         campus.pass(100);
         assertThat(acknowledged(campus)).isZero();
@@ -379,7 +377,7 @@ class MissedTest {
 
     @Test
     void aDeviceThatIsAheadOfAPausedLogIsAcknowledgedOnceItRepeatsItself() {
-        TestCampus campus = paused();
+        TestCampus campus = paused(SMOKE);
         for (int report = 0; report < 3; report++) {
             campus.gateway("a").send("a/co2", reading(1_000, 0), reading(1_001, 1));
             campus.pass(300);
@@ -388,8 +386,8 @@ class MissedTest {
         assertThat(acknowledged(campus)).isEqualTo(1_001);
     }
 
-    private static TestCampus paused() {
-        TestCampus campus = new TestCampus(Instant.parse("2027-01-04T12:00:00Z").toEpochMilli() * 1_000, SMOKE);
+    private static TestCampus paused(String rule) {
+        TestCampus campus = new TestCampus(Instant.parse("2027-01-04T12:00:00Z").toEpochMilli() * 1_000, rule);
         campus.ask("a", ShardRequest.newBuilder().setMend(Mend.newBuilder().setPause(Pause.getDefaultInstance())));
         campus.pass(2_000);
         assertThat(campus.alarms("a")).contains("paused a");
