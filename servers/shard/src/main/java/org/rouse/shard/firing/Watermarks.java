@@ -140,25 +140,34 @@ public final class Watermarks {
         } else if (isWordOfTheDevice(item)) {
             Hearing hearing = hearing(device.getName());
             if (context.steadyUs() - hearing.backlogUs > BACKLOG_ENDS_US) {
-                long heardUs = cells.sentByUs(device) - (mayBeHearsay(device, item) ? HEARSAY_US : 0);
+                long heardUs = cells.sentByUs(device) - keptUs(device, item);
                 hearing.untilUs = Math.max(hearing.untilUs, heardUs);
             }
         }
     }
 
-    /** That an earlier offer covers a part is the gateway's own finding. */
+    /** That an earlier offer covers a part is the gateway's own finding, so that counts only as of the offer's age. */
     private static boolean isWordOfTheDevice(GatewayItem item) {
         return item.hasVote()
-                || (item.hasOffer() && item.getOffer().getKind() != Offer.Kind.COVERS)
+                || (item.hasOffer() && (!covers(item) || item.getOffer().hasAgeMs()))
                 || item.hasApplied()
                 || item.hasReachableMs();
     }
 
-    private static boolean mayBeHearsay(DeviceSpec device, GatewayItem item) {
-        return item.hasReachableMs()
+    /** How long the gateway may have had the word before it sent it. */
+    private static long keptUs(DeviceSpec device, GatewayItem item) {
+        if (covers(item)) {
+            return item.getOffer().getAgeMs() * 1_000L;
+        }
+        boolean mayBeHearsay = item.hasReachableMs()
                 && item.getReachableMs() == 0
                 && !item.getFirsthand()
                 && !WiredSpecs.isWired(device);
+        return mayBeHearsay ? HEARSAY_US : 0;
+    }
+
+    private static boolean covers(GatewayItem item) {
+        return item.getOffer().getKind() == Offer.Kind.COVERS;
     }
 
     /** No word of a device sets a rule off unless it changes a bag, so these are looked at for as long as they wait. */
