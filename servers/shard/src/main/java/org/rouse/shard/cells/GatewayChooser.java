@@ -240,7 +240,8 @@ final class GatewayChooser {
     }
 
     private CellGateway named(String gateway) {
-        return gateways.computeIfAbsent(gateway, any -> new CellGateway(context));
+        CellGateway known = gateways.get(gateway);
+        return known != null ? known : gateways.computeIfAbsent(gateway, any -> new CellGateway(context));
     }
 
     private boolean keeps(CellSpec cell) {

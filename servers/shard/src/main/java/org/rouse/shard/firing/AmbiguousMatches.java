@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.shard.firing.LineHistory.Step;
 import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.proto.Mark;
+import org.rouse.shard.state.Lists;
 import org.rouse.tuples.Value;
 
 /**
@@ -103,6 +104,9 @@ final class AmbiguousMatches {
      * @param changedUs the time of the oldest new step, if there is one
      */
     boolean follow(@Nullable Long changedUs) {
+        if (alternatives.isEmpty() && open.isEmpty() && timeline.isPlain()) {
+            return false;
+        }
         if (groups.isEmpty() || (changedUs == null && open.isEmpty() && vouchedUs != LineHistory.EVER_US)) {
             return false;
         }
@@ -199,8 +203,10 @@ final class AmbiguousMatches {
         return alternatives.stream()
                 .filter(track -> track.knownFromUs() < endUs || track.isOfAnotherBuilding())
                 .filter(track -> track.isUnheardAt(endUs)
-                        || track.hasAny(step -> step.atUs() <= endUs
-                                && (track.mayHold(step) || step.watch() == LineHistory.Watch.BLIND)))
+                        || Lists.any(
+                                track.steps(),
+                                step -> step.atUs() <= endUs
+                                        && (track.mayHold(step) || step.watch() == LineHistory.Watch.BLIND)))
                 .map(LineHistory::bag)
                 .toList();
     }

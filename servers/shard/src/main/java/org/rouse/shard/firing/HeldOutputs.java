@@ -13,7 +13,6 @@ import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.outputs.Output;
 import org.rouse.shard.state.ActuatorHolds;
-import org.rouse.shard.state.BagRef;
 import org.rouse.shard.state.CompiledLines;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.PriorityLayers;
@@ -90,8 +89,8 @@ public final class HeldOutputs implements Bags {
 
     /** Whether any of the lines' devices has a hold or a latch. */
     static boolean mayBearOn(LeaderContext context, CompiledLines lines) {
-        for (BagRef bag : lines.bags()) {
-            DeviceState device = bag.device(context.state());
+        for (int index = 0; index < lines.bags().size(); index++) {
+            DeviceState device = lines.bags().get(index).device(context.state());
             if (device != null && !device.hasPlainOutputs()) {
                 return true;
             }

@@ -56,6 +56,9 @@ final class LineHistory {
     /** What its bag held at the end of a blind time, until the line's point has a newer reading. */
     private @Nullable List<Entry> unrenewed;
 
+    /** No later step is other than {@linkplain Step#isPlain plain}. */
+    private long lastOddUs = Long.MIN_VALUE;
+
     private int unlogged;
     private long allGaps = -1;
     private int gaps;
@@ -88,6 +91,11 @@ final class LineHistory {
             long atUs, List<Entry> tuples, boolean isCrowded, boolean isGuess, Watch watch, long lateByUs, long ownUs) {
         Step(long atUs, List<Entry> tuples, boolean isCrowded, boolean isGuess, Watch watch) {
             this(atUs, tuples, isCrowded, isGuess, watch, 0, atUs);
+        }
+
+        /** Whether it was observed, is dated well and has all its tuples, as nearly every step is. */
+        boolean isPlain() {
+            return watch == Watch.OBSERVED && !isCrowded && !isGuess && !mayBeLate() && !isPutOff();
         }
 
         boolean isPutOff() {
@@ -174,7 +182,7 @@ final class LineHistory {
     }
 
     void resume(RulePast.Line logged, Step seen) {
-        steps.addAll(LoggedSteps.read(logged.getStepsList(), seen));
+        LoggedSteps.read(logged.getStepsList(), seen).forEach(this::append);
         loggedWatermarkUs = logged.hasWatermarkSteadyUs() ? logged.getWatermarkSteadyUs() : EVER_US;
         lastChangedUs = logged.hasKnownFromSteadyUs() ? logged.getKnownFromSteadyUs() : EVER_US;
         unrenewed = mayComeLate && at(last().atUs - 1).watch == Watch.BLIND ? readings() : null;
@@ -205,9 +213,10 @@ final class LineHistory {
         return steps.get(index);
     }
 
+    /** @param kind one of which no {@linkplain Step#isPlain plain} step is */
     boolean hasAny(Predicate<Step> kind) {
-        for (Step step : steps) {
-            if (kind.test(step)) {
+        for (int index = 0; !isPlain() && index < steps.size() && steps.get(index).atUs <= lastOddUs; index++) {
+            if (kind.test(steps.get(index))) {
                 return true;
             }
         }
@@ -393,9 +402,9 @@ final class LineHistory {
     private void stayBlindUntil(long untilUs) {
         Step boot = steps.remove(steps.size() - 1);
         if (steps.isEmpty() || last().watch != Watch.BLIND) {
-            steps.add(new Step(boot.atUs, boot.tuples, boot.isCrowded, false, Watch.BLIND));
+            append(new Step(boot.atUs, boot.tuples, boot.isCrowded, false, Watch.BLIND));
         }
-        steps.add(boot.dated(untilUs, false));
+        append(boot.dated(untilUs, false));
         unlogged = steps.size();
     }
 
@@ -420,6 +429,10 @@ final class LineHistory {
         Pattern ofItsPoint = new Pattern(List.of(line.fields().get(0).condition(), Condition.ANY));
         context.state().shardBags().find(bag(), ofItsPoint).forEachRemaining(found::add);
         return found;
+    }
+
+    boolean hasANewSummary() {
+        return !Objects.equals(skippedByDevice(), lastSkipped);
     }
 
     /** The step that a new summary stands for, dated by its first reading. Null if there is none, or no such reading could have flipped the line. */
@@ -455,8 +468,18 @@ final class LineHistory {
             throw new IllegalStateException("the steps of " + bag() + " are out of order");
         }
         loggedWatermarkUs = Math.min(loggedWatermarkUs, step.atUs);
-        steps.add(step);
+        append(step);
         unlogged++;
+    }
+
+    private void append(Step step) {
+        steps.add(step);
+        lastOddUs = step.isPlain() ? lastOddUs : Math.max(lastOddUs, step.atUs);
+    }
+
+    /** Whether all its steps surely are. */
+    boolean isPlain() {
+        return lastOddUs == Long.MIN_VALUE;
     }
 
     /** Drops the steps after this time, but for the first of all. */
@@ -470,12 +493,14 @@ final class LineHistory {
     void forgetBefore(long atUs) {
         while (steps.size() > 1 && steps.get(1).atUs <= atUs) {
             steps.remove(0);
+            lastOddUs = lastOddUs < steps.get(0).atUs ? Long.MIN_VALUE : lastOddUs;
         }
     }
 
     /** Makes the first step stand for forgotten ones, which may have happened as early as this. */
     void reachBackTo(long earliestUs) {
         steps.set(0, steps.get(0).lateBy(Math.max(0, steps.get(0).atUs - earliestUs)));
+        lastOddUs = Math.max(lastOddUs, steps.get(0).atUs);
         unlogged = steps.size();
     }
 

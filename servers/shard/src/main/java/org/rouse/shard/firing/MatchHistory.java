@@ -1,8 +1,6 @@
 package org.rouse.shard.firing;
 
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
@@ -30,15 +28,15 @@ final class MatchHistory {
     private final boolean isTimed;
 
     /** The matches that have committed or are on record as missed, and so need no verdict. */
-    private final NavigableSet<Long> settled = new TreeSet<>();
+    private final Times settled = new Times();
 
     /** For a rule with alternatives: the commits that were each taken for the first of a match. */
-    private final NavigableSet<Long> firsts = new TreeSet<>();
+    private final Times firsts = new Times();
 
     /** The matches that this leader has seen due, and those for which it has an aborted attempt on record. */
-    private final NavigableSet<Long> owed = new TreeSet<>();
+    private final Times owed = new Times();
 
-    private final NavigableSet<Long> attempted = new TreeSet<>();
+    private final Times attempted = new Times();
 
     /** It is not fired if the values that it committed with have changed since. */
     private @Nullable Mark lastCommit;
@@ -70,8 +68,8 @@ final class MatchHistory {
         hasAlternatives = Alternatives.occurIn(rule.when());
         isTimed = !rule.dwell().isZero();
         hasNews = past.getLinesCount() == 0;
-        settled.addAll(past.getRecordedSteadyUsList());
-        firsts.addAll(past.getFirstsSteadyUsList());
+        past.getRecordedSteadyUsList().forEach(settled::add);
+        past.getFirstsSteadyUsList().forEach(firsts::add);
         lastCommit = past.hasEnded() ? past.getEnded() : null;
         timeline.observe(sight, false);
         inherit(past, context.state().rule(id).mark());
@@ -200,15 +198,16 @@ final class MatchHistory {
     boolean isSettled(Match match) {
         return isIn(settled, match)
                 || (!match.events().isEmpty()
-                        && timeline.matches().stream()
-                                .anyMatch(other -> other.events().equals(match.events()) && isIn(settled, other)));
+                        && Lists.any(
+                                timeline.matches(),
+                                other -> other.events().equals(match.events()) && isIn(settled, other)));
     }
 
     /** The first time between these two that names a settled match, or null. */
     @Nullable
     Long settledWithin(long fromUs, long untilUs) {
-        Long atUs = settled.ceiling(fromUs);
-        return atUs != null && atUs < untilUs ? atUs : null;
+        long atUs = settled.from(fromUs);
+        return atUs < untilUs ? Long.valueOf(atUs) : null;
     }
 
     void inheritDebt() {
@@ -236,9 +235,9 @@ final class MatchHistory {
         return isIn(attempted, match);
     }
 
-    /** The commits of this match that were each taken for its first, oldest first. Whatever is removed from the set is forgotten. */
-    NavigableSet<Long> firstsIn(Match match) {
-        return firsts.subSet(match.beginUs(), true, match.endUs(), false);
+    /** The times of the commits that were each taken for the first of a match. Whatever is removed is forgotten. */
+    Times firsts() {
+        return firsts;
     }
 
     /** Something has changed that the next leader should know, though no step has. */
@@ -251,17 +250,15 @@ final class MatchHistory {
         if (!hasNews && !timeline.tracks.isEmpty()) {
             return;
         }
-        List<Match> before = List.copyOf(timeline.matches());
         long beforeUs = timeline.horizonUs();
-        timeline.forgetOld(neededUs);
+        long headBeginUs = timeline.forgetOld(neededUs);
         long horizonUs = timeline.horizonUs();
         if (horizonUs != beforeUs) {
-            long headBeginUs = horizonUs;
-            for (Match match : before) {
-                headBeginUs = match.contains(horizonUs) ? match.beginUs() : headBeginUs;
+            for (AmbiguousMatches.Takeover doubt : doubts) {
+                if (doubt.atUs() <= horizonUs) {
+                    firsts.remove(Long.MIN_VALUE, doubt.atUs());
+                }
             }
-            doubts.stream().filter(doubt -> doubt.atUs() <= horizonUs).forEach(doubt -> firsts.headSet(doubt.atUs())
-                    .clear());
             moveUp(horizonUs, headBeginUs);
             crossedWallUs = headBeginUs <= beforeUs ? crossedWallUs : null;
         }
@@ -293,10 +290,10 @@ final class MatchHistory {
 
     /** The times that name the match at the new horizon go on naming it. Those of earlier matches go. */
     private void moveUp(long horizonUs, long headBeginUs) {
-        for (NavigableSet<Long> times : List.of(settled, firsts, owed, attempted)) {
-            Long lastUs = times.lower(horizonUs);
-            if (lastUs != null) {
-                times.headSet(horizonUs).clear();
+        for (Times times : new Times[] {settled, firsts, owed, attempted}) {
+            long lastUs = times.before(horizonUs);
+            if (lastUs != Long.MIN_VALUE) {
+                times.remove(Long.MIN_VALUE, horizonUs);
                 if (lastUs >= headBeginUs) {
                     times.add(horizonUs);
                 }
@@ -310,8 +307,8 @@ final class MatchHistory {
     }
 
     private void log() {
-
-        RulePast.Builder news = RulePast.newBuilder().setRule(id).addAllRecordedSteadyUs(settled);
+        RulePast.Builder news = RulePast.newBuilder().setRule(id);
+        settled.forEach(news::addRecordedSteadyUs);
         timeline.tracks.forEach(track -> news.addLines(
                 track.takeNews(logsWhole || !isInTheLog, hasAlternatives, atUs -> timeline.matchAt(atUs) != null)));
         logsWhole = false;
@@ -336,8 +333,7 @@ final class MatchHistory {
         context.log().recordLazily(Fact.newBuilder().setLookedBack(news));
     }
 
-    private static boolean isIn(NavigableSet<Long> times, Match match) {
-        Long atUs = times.ceiling(match.beginUs());
-        return atUs != null && atUs < match.endUs();
+    private static boolean isIn(Times times, Match match) {
+        return times.from(match.beginUs()) < match.endUs();
     }
 }

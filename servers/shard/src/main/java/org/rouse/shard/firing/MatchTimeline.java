@@ -3,7 +3,6 @@ package org.rouse.shard.firing;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -56,7 +55,7 @@ final class MatchTimeline {
     private final List<Match> matches = new ArrayList<>(2);
 
     /** The times at which a commit took its match's tuple, so that the next match began. */
-    private final NavigableSet<Long> cuts = new TreeSet<>();
+    private final Times cuts = new Times();
 
     /** No match is known from before this time. */
     private long horizonUs;
@@ -100,6 +99,8 @@ final class MatchTimeline {
             List<Effect> awaited,
             Matcher.@Nullable Solution match) {}
 
+    private record News(LineHistory track, Step step) {}
+
     /** @param startUs when the rule got its present text, if that was under this leader */
     MatchTimeline(LeaderContext context, Watermarks watermarks, Rule rule, RulePast past, Sight sight, long startUs) {
         this.context = context;
@@ -136,7 +137,7 @@ final class MatchTimeline {
         newestUs = truth.times(horizonUs, OPEN).last();
         headBeganUs = horizonUs == LineHistory.EVER_US ? context.steadyUs() : horizonUs;
         if (past.getLinesCount() > 0 && !tracks.isEmpty()) {
-            cuts.addAll(past.getCutsSteadyUsList());
+            past.getCutsSteadyUsList().forEach(cuts::add);
             derive(horizonUs);
         } else {
             extend(horizonUs, eventsOf(sight));
@@ -170,11 +171,11 @@ final class MatchTimeline {
     }
 
     static List<Effect.Take> eventsIn(List<Effect> effects) {
-        List<Effect.Take> events = new ArrayList<>(0);
-        for (Effect effect : effects) {
-            if (effect instanceof Effect.Take take
+        List<Effect.Take> events = List.of();
+        for (int index = 0; index < effects.size(); index++) {
+            if (effects.get(index) instanceof Effect.Take take
                     && DeviceTupleIds.isSampled(take.entry().id())) {
-                events.add(take);
+                events = Lists.concat(events, List.of(take));
             }
         }
         return events;
@@ -200,11 +201,21 @@ final class MatchTimeline {
         return null;
     }
 
+    /** Whether every step {@linkplain Step#isPlain is plain}, so that nothing but an unheard line can be in doubt. */
+    boolean isPlain() {
+        for (int index = 0; index < tracks.size(); index++) {
+            if (!tracks.get(index).isPlain()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     long horizonUs() {
         return horizonUs;
     }
 
-    NavigableSet<Long> cuts() {
+    Times cuts() {
         return cuts;
     }
 
@@ -384,8 +395,9 @@ final class MatchTimeline {
         newestUs = Math.max(newestUs, times.last());
     }
 
-    /** Drops what no late step can change any more, and what there is no room for. What comes after {@code neededUs} is kept while there is room. */
-    void forgetOld(long neededUs) {
+    /** Drops what no late step can change any more, and what there is no room for. What comes after {@code neededUs} is kept while there is room.
+     * Gives the time at which the match at the new horizon had begun, or the horizon if there is none. */
+    long forgetOld(long neededUs) {
         if (!tracks.isEmpty()) {
             forgetSteps(neededUs);
         }
@@ -397,18 +409,20 @@ final class MatchTimeline {
             horizonUs = Math.max(horizonUs, Math.max(spareUs, crowdedUs()));
         }
         if (horizonUs == beforeUs) {
-            return;
+            return horizonUs;
         }
-        matches.removeIf(match -> match.endUs <= horizonUs);
-        while (!cuts.isEmpty() && cuts.first() <= horizonUs) {
-            cuts.pollFirst();
+        while (!matches.isEmpty() && matches.get(0).endUs <= horizonUs) {
+            matches.remove(0);
         }
-
+        cuts.remove(Long.MIN_VALUE, horizonUs + 1);
         Match head = matchAt(horizonUs);
-        headBeganUs = head == null ? horizonUs : head.beginUs > beforeUs ? head.beginUs : headBeganUs;
-        if (head != null) {
-            matches.set(0, new Match(horizonUs, head.endUs, head.events));
+        if (head == null) {
+            headBeganUs = horizonUs;
+            return horizonUs;
         }
+        headBeganUs = head.beginUs > beforeUs ? head.beginUs : headBeganUs;
+        matches.set(0, new Match(horizonUs, head.endUs, head.events));
+        return head.beginUs;
     }
 
     private void forgetSteps(long neededUs) {
@@ -429,7 +443,7 @@ final class MatchTimeline {
     /** The earliest time of the steps from this one on that may be dated late, or {@link Long#MAX_VALUE} if none may. */
     long earliestUs(long fromUs) {
         long earliestUs = OPEN;
-        for (LineHistory track : tracks) {
+        for (LineHistory track : isPlain() ? List.<LineHistory>of() : tracks) {
             List<Step> steps = track.steps();
             for (int index = steps.size() - 1; index >= 0 && steps.get(index).atUs() >= fromUs; index--) {
                 if (steps.get(index).mayBeLate()) {
@@ -465,14 +479,14 @@ final class MatchTimeline {
             // A span that a step of the clock has passed over is dated back, though it came after the edit.
             atUs = startUs + 1;
         }
-        Map<LineHistory, Step> news = new LinkedHashMap<>(0);
+        List<News> news = List.of();
         boolean followsAGuess = false;
         for (LineHistory track : tracks) {
             Step seen = track.look(sight.bags, sight.match);
             Step last = track.last();
             if (track.followGap(atUs) || track.followFirstReading(atUs) || track.isNews(seen)) {
                 followsAGuess |= last.isGuess() || last.isPutOff();
-                news.put(track, seen);
+                news = Lists.concat(news, List.of(new News(track, seen)));
                 atUs = Math.max(atUs, track.last().atUs() + 1);
             }
         }
@@ -489,17 +503,11 @@ final class MatchTimeline {
             // A guess reaches the present only if the steady clock has missed some time.
             ownUs = LineHistory.EVER_US;
         }
-        for (Map.Entry<LineHistory, Step> step : news.entrySet()) {
-            Step seen = step.getValue();
-            step.getKey()
-                    .add(new Step(
-                            atUs,
-                            seen.tuples(),
-                            seen.isCrowded(),
-                            isGuess,
-                            LineHistory.Watch.OBSERVED,
-                            lateByUs(sight),
-                            ownUs));
+        long lateByUs = lateByUs(sight);
+        for (News each : news) {
+            Step seen = each.step;
+            each.track.add(new Step(
+                    atUs, seen.tuples(), seen.isCrowded(), isGuess, LineHistory.Watch.OBSERVED, lateByUs, ownUs));
         }
         return atUs;
     }
@@ -510,24 +518,20 @@ final class MatchTimeline {
 
     /** Puts the readings that a sample has replaced before it. */
     private @Nullable Long addSummaries(Sight sight) {
-        Map<LineHistory, Step> news = new LinkedHashMap<>(0);
+        if (!Lists.any(tracks, LineHistory::hasANewSummary)) {
+            return null;
+        }
+        List<News> news = new ArrayList<>(1);
         long atUs = LineHistory.EVER_US;
         for (LineHistory track : tracks) {
             Step step = track.takeSummary();
             if (step != null) {
-                news.put(track, step);
+                news.add(new News(track, step));
                 atUs = Math.max(atUs, Math.max(step.atUs(), track.last().atUs() + 1));
             }
         }
-        for (Map.Entry<LineHistory, Step> step : news.entrySet()) {
-            step.getKey()
-                    .add(new Step(
-                                    atUs,
-                                    step.getValue().tuples(),
-                                    false,
-                                    false,
-                                    step.getValue().watch())
-                            .lateBy(lateByUs(sight)));
+        for (News each : news) {
+            each.track.add(new Step(atUs, each.step.tuples(), false, false, each.step.watch()).lateBy(lateByUs(sight)));
         }
         return news.isEmpty() ? null : atUs;
     }
@@ -568,15 +572,17 @@ final class MatchTimeline {
 
     private void derive(long fromUs) {
         reopen(fromUs);
-        NavigableSet<Long> times = new TreeSet<>(cuts.tailSet(fromUs));
-        times.addAll(truth.times(fromUs, OPEN));
+        NavigableSet<Long> times = new TreeSet<>(truth.times(fromUs, OPEN));
+        for (long atUs = cuts.from(fromUs); atUs < OPEN; atUs = cuts.from(atUs + 1)) {
+            times.add(atUs);
+        }
         times.forEach(atUs -> extend(atUs, truth.presumed(atUs)));
     }
 
     /** @param events null if the lines are not met from this time on */
     private void extend(long atUs, @Nullable List<Effect.Take> events) {
         Match current = current();
-        boolean ends = current != null && (!current.events.equals(events) || cuts.contains(atUs));
+        boolean ends = current != null && (!current.events.equals(events) || cuts.from(atUs) == atUs);
         if (current != null && ends) {
             matches.set(matches.size() - 1, new Match(current.beginUs, atUs, current.events));
         }

@@ -403,17 +403,18 @@ final class MissRecorder {
     }
 
     private void tellOfRepeats(Match match) {
-        NavigableSet<Long> firsts = history.firstsIn(match);
-        if (firsts.size() < 2) {
+        long firstUs = history.firsts().from(match.beginUs());
+        long lastUs = history.firsts().before(match.endUs());
+        if (firstUs >= lastUs) {
             return;
         }
         List<Takeover> doubts = ambiguousMatches.open().stream()
-                .filter(doubt -> doubt.atUs() > firsts.first() && doubt.atUs() <= firsts.last())
+                .filter(doubt -> doubt.atUs() > firstUs && doubt.atUs() <= lastUs)
                 .toList();
         doubts.forEach(inquiries::askAfterRepeat);
         if (doubts.isEmpty()) {
             failures.alarm("repeat", rule, "late readings show that this rule committed twice for one match");
-            firsts.headSet(firsts.last()).clear();
+            history.firsts().remove(firstUs, lastUs);
             history.touch();
         }
     }

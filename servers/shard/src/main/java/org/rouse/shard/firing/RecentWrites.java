@@ -100,7 +100,7 @@ final class RecentWrites {
         while (history.writes.size() > MOST_A_BAG) {
             history.forgetOldest();
         }
-        return order == Order.LAST ? null : new Late(bag, atUs, writes, order == Order.BY_DATE);
+        return order == Order.LAST ? null : new Late(bag, atUs, List.copyOf(writes), order == Order.BY_DATE);
     }
 
     /** Whether all the writes to the bag after this time are known. */

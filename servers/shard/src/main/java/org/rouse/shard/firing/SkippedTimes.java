@@ -23,7 +23,7 @@ final class SkippedTimes {
     /** Gives the time from which the steps are still needed. Another line's late step can bring a record at any later call. */
     long judge() {
         long neededUs = Long.MAX_VALUE;
-        for (LineHistory track : timeline.tracks) {
+        for (LineHistory track : timeline.isPlain() ? List.<LineHistory>of() : timeline.tracks) {
             List<Step> steps = track.steps();
             for (int index = 0; index < steps.size() - 1; index++) {
                 long fromUs = steps.get(index).atUs();

@@ -165,7 +165,7 @@ final class UnknownTimes {
     private boolean wasPutOffPastAMatch(LineHistory track) {
         long stepUs = track.last().atUs();
         long fromUs = track.last().ownUs();
-        if (fromUs == LineHistory.EVER_US || track.mayHold(track.at(stepUs - 1))) {
+        if (fromUs == stepUs || fromUs == LineHistory.EVER_US || track.mayHold(track.at(stepUs - 1))) {
             return false;
         }
         Long sinceUs = null;

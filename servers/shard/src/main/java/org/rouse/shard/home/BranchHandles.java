@@ -78,9 +78,11 @@ final class BranchHandles {
     }
 
     OptionalLong eventsLastUntilUs() {
-        return all().stream()
-                .flatMapToLong(branch -> branch.eventsLastUntilUs().stream())
-                .min();
+        long untilUs = Long.MAX_VALUE;
+        for (BranchHandle branch : all()) {
+            untilUs = Math.min(untilUs, branch.eventsLastUntilUs().orElse(untilUs));
+        }
+        return untilUs == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(untilUs);
     }
 
     /** The age of the oldest vote of a sensor, rounded up. Zero if none has voted. */

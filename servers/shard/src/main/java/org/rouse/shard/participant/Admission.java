@@ -97,7 +97,7 @@ final class Admission {
             branch.place.patience.cancel();
             branch.place.patience = null;
         }
-        for (String bag : queues.isEmpty() ? Set.<String>of() : branch.unboundBags()) {
+        for (String bag : queues.isEmpty() ? List.<String>of() : branch.unboundBags()) {
             dequeue(safetyQueues, bag, branch);
             if (dequeue(queues, bag, branch)) {
                 freed(bag);
@@ -183,7 +183,7 @@ final class Admission {
         if (branch.unbound.isEmpty()) {
             return;
         }
-        Set<String> bags = branch.unboundBags();
+        List<String> bags = branch.unboundBags();
         Set<Branch> obstacles = new LinkedHashSet<>();
         boolean passes = false;
         for (String bag : bags) {
@@ -359,7 +359,7 @@ final class Admission {
                     againInUs = Math.min(againInUs, leftUs);
                 } else {
                     branch.place.hasDisplaced = true;
-                    other.gaveWayIn = other.firstBagAmong(branch.unboundBags());
+                    other.gaveWayIn = other.firstBagAmong(Set.copyOf(branch.unboundBags()));
                     onStopped.accept(
                             other, other.lost(other.working().getBag(), "it gave way to an older transaction"));
                 }

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -167,7 +166,7 @@ final class AwaitedTuples {
     }
 
     private void looked(Branch branch) {
-        for (String bag : expectedUntilUs.isEmpty() ? Set.<String>of() : branch.unboundBags()) {
+        for (String bag : expectedUntilUs.isEmpty() ? List.<String>of() : branch.unboundBags()) {
             if (expectedUntilUs
                     .keySet()
                     .removeIf(each ->

@@ -219,8 +219,14 @@ final class BranchGuard {
 
     private static Commands commands(Branch branch, List<Effect> step) {
         List<Effect> bound = new ArrayList<>();
-        branch.claims.values().forEach(claim -> bound.addAll(claim.effects));
-        bound.addAll(branch.standing);
+        for (BagClaim claim : branch.claims.values()) {
+            for (int index = 0; index < claim.effects.size(); index++) {
+                bound.add(claim.effects.get(index));
+            }
+        }
+        if (!branch.standing.isEmpty()) {
+            bound.addAll(branch.standing);
+        }
         Advance request = branch.request;
         return new Commands(
                 bound,

@@ -24,7 +24,7 @@ final class ContendedBags {
             return;
         }
         for (Branch other : obstacles) {
-            String bag = isOwn(other) ? null : other.firstBagAmong(branch.unboundBags());
+            String bag = isOwn(other) ? null : other.firstBagAmong(Set.copyOf(branch.unboundBags()));
             if (bag != null && queuedUs.put(bag, context.steadyUs()) == null) {
                 queuedUs.values().removeIf(atUs -> context.steadyUs() - atUs >= REMEMBERED_US);
             }

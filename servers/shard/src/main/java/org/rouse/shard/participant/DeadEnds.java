@@ -49,7 +49,10 @@ final class DeadEnds implements Consumer<DeadEnd> {
     }
 
     List<DeadEnd> all() {
-        List<DeadEnd> all = new ArrayList<>(0);
+        if (patterns.isEmpty()) {
+            return List.of();
+        }
+        List<DeadEnd> all = new ArrayList<>();
         patterns.forEach((sort, alike) -> alike.forEach(each -> all.add(new DeadEnd(sort.bag, each, sort.kind))));
         return all;
     }

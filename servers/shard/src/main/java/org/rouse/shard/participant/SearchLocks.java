@@ -67,7 +67,9 @@ final class SearchLocks {
     }
 
     void forget(TxnId txn) {
-        drop(searcher -> searcher.is(txn));
+        if (!byBag.isEmpty()) {
+            drop(searcher -> searcher.is(txn));
+        }
     }
 
     void tick() {
@@ -82,7 +84,7 @@ final class SearchLocks {
     }
 
     private void drop(Predicate<Searcher> over) {
-        for (String bag : byBag.isEmpty() ? List.<String>of() : List.copyOf(byBag.keySet())) {
+        for (String bag : List.copyOf(byBag.keySet())) {
             Searcher searcher = byBag.get(bag);
             if (searcher != null && over.test(searcher)) {
                 byBag.remove(bag);

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Derivation;
@@ -50,7 +49,7 @@ final class SettingReads {
     }
 
     /** The settings among the branch's unbound bags whose value its lines or its failed rounds may look at. */
-    List<String> among(Branch branch, Set<String> bags) {
+    List<String> among(Branch branch, List<String> bags) {
         if (context.plan().derivations().isEmpty()) {
             return List.of();
         }

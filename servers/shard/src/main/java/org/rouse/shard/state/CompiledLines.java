@@ -10,9 +10,12 @@ import org.rouse.rules.Line;
 public final class CompiledLines {
     public static final CompiledLines NONE = new CompiledLines(List.of());
 
+    private static final int FEW_BAGS = 16;
+
     private final List<Line> lines;
     private final @Nullable BagRef[] byLine;
     private final List<BagRef> bags;
+    private final List<String> names;
 
     public CompiledLines(List<Line> lines) {
         this.lines = List.copyOf(lines);
@@ -23,6 +26,7 @@ public final class CompiledLines {
             byLine[index] = bag == null ? null : byName.computeIfAbsent(bag, BagRef::new);
         }
         bags = List.copyOf(byName.values());
+        names = List.copyOf(byName.keySet());
     }
 
     public List<Line> lines() {
@@ -41,5 +45,16 @@ public final class CompiledLines {
     /** Each once, in the order of the lines. */
     public List<BagRef> bags() {
         return bags;
+    }
+
+    /** Its own reference if it has only a few, and otherwise a new one. */
+    public BagRef ref(String bag) {
+        int index = names.size() <= FEW_BAGS ? names.indexOf(bag) : -1;
+        return index < 0 ? new BagRef(bag) : bags.get(index);
+    }
+
+    /** Those of {@link #bags}. */
+    public List<String> names() {
+        return names;
     }
 }

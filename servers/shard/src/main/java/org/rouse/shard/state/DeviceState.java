@@ -258,6 +258,9 @@ public final class DeviceState {
 
     /** The lowest number of a pending part for which it may have a lock, or else its next. */
     public long floor() {
+        if (pending.isEmpty()) {
+            return nextNumber;
+        }
         for (PendingPart part : pending.values()) {
             if (!part.getInSnapshot()) {
                 return part.getNumber();
@@ -421,8 +424,8 @@ public final class DeviceState {
     /** Those of all its outputs, with timed ones that have run out. */
     public List<Holding> holds() {
         List<Holding> holds = List.of();
-        for (LoggedOutput output : outputs) {
-            holds = Lists.concat(holds, output.holds());
+        for (int index = 0; index < outputs.size(); index++) {
+            holds = Lists.concat(holds, outputs.get(index).holds());
         }
         return holds;
     }

@@ -17,6 +17,16 @@ public final class Lists {
         return both;
     }
 
+    /** It may be the given list, or one that cannot be changed. */
+    public static <T> List<T> only(List<T> items, Predicate<? super T> test) {
+        if (!any(items, item -> !test.test(item))) {
+            return items;
+        }
+        List<T> some = new ArrayList<>(items);
+        some.removeIf(test.negate());
+        return some;
+    }
+
     public static <T> boolean any(List<T> items, Predicate<? super T> test) {
         for (int index = 0; index < items.size(); index++) {
             if (test.test(items.get(index))) {

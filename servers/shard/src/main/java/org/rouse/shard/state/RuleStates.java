@@ -41,7 +41,7 @@ public final class RuleStates {
     }
 
     Collection<HeldUp> heldUp() {
-        return Collections.unmodifiableCollection(heldUp.values());
+        return heldUp.isEmpty() ? List.of() : Collections.unmodifiableCollection(heldUp.values());
     }
 
     /** In the same order on every replica. */

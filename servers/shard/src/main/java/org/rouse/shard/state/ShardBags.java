@@ -261,11 +261,9 @@ public final class ShardBags implements Bags {
         written.clear();
     }
 
-    /** While a fact is being applied: what it has put into this bag and taken out, apart from readings and events. */
+    /** While a fact is being applied: what it has put into this bag and taken out, apart from readings and events. Do not keep it. */
     public List<Effect> written(String name) {
-        return written.isEmpty()
-                ? List.of()
-                : written.stream().filter(write -> write.bag().equals(name)).toList();
+        return Lists.only(written, write -> write.bag().equals(name));
     }
 
     private void export(String name, BagChange.Builder change) {

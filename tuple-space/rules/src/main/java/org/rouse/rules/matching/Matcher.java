@@ -1,6 +1,5 @@
 package org.rouse.rules.matching;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -103,20 +102,20 @@ public final class Matcher {
 
     // It keeps a stack of its own: the longest transaction would not fit on a thread's.
     private boolean run(boolean endsAtAFault) {
-        ArrayDeque<Step> path = new ArrayDeque<>();
-        for (int index = 0; ; index = path.element().last + 1) {
+        Step path = null;
+        for (int index = 0; ; index = path.last + 1) {
             if (index < lines.size()) {
                 furthest = Math.max(furthest, index);
-                path.push(new Step(index));
+                path = new Step(index, path);
             } else if (skip-- <= 0 && isEnough.test(bindings)) {
                 return true;
             }
-            while (!path.isEmpty() && !path.element().meetAnotherWay()) {
+            while (path != null && !path.meetAnotherWay()) {
                 if (endsAtAFault && fault != null) {
-                    furthest = path.element().last;
+                    furthest = path.last;
                     return false;
                 }
-                path.pop();
+                path = path.previous;
             }
             if (tries > MOST_TRIES || work > MOST_WORK) {
                 fault = tries > MOST_TRIES
@@ -124,7 +123,7 @@ public final class Matcher {
                         : "the later lines were tried too often; put the lines that can fail first";
                 return false;
             }
-            if (path.isEmpty()) {
+            if (path == null) {
                 return false;
             }
         }
@@ -142,12 +141,13 @@ public final class Matcher {
             }
             Line.Put put = (Line.Put) line;
             work += 1 + effects.size() / EFFECTS_A_UNIT;
-            List<Value> fields = new ArrayList<>(put.fields().size());
-            for (Expression field : put.fields()) {
+            Value[] fields = new Value[put.fields().size()];
+            for (int position = 0; position < fields.length; position++) {
+                Expression field = put.fields().get(position);
                 work += operations(field);
-                fields.add(field.evaluate(bindings));
+                fields[position] = field.evaluate(bindings);
             }
-            return effects.add(effect(put, new Tuple(fields)));
+            return effects.add(effect(put, Tuple.of(fields)));
         } catch (ArithmeticException e) {
             fault = String.valueOf(e.getMessage());
             return false;
@@ -199,6 +199,7 @@ public final class Matcher {
     /** One line with its alternatives, and the ways to meet it that are left. */
     private final class Step {
         final int last;
+        final @Nullable Step previous;
         private final int effectsBefore = effects.size();
         private final List<String> fresh = new ArrayList<>(0);
         private int index;
@@ -210,7 +211,8 @@ public final class Matcher {
         private Pattern pattern = NO_FIELDS;
         private Iterator<Entry> found = Collections.emptyIterator();
 
-        Step(int first) {
+        Step(int first, @Nullable Step previous) {
+            this.previous = previous;
             int end = first;
             while (end + 1 < lines.size() && lines.get(end + 1).is(Line.Verb.OR)) {
                 end++;
@@ -256,9 +258,10 @@ public final class Matcher {
             fresh.clear();
             ranOut = false;
             blocked = false;
-            List<Condition> conditions = new ArrayList<>(seek.fields().size());
+            Condition[] conditions = new Condition[seek.fields().size()];
             exact = true;
-            for (Line.Field field : seek.fields()) {
+            for (int position = 0; position < conditions.length; position++) {
+                Line.Field field = seek.fields().get(position);
                 String variable = field.variable();
                 Value value = variable == null ? null : bindings.get(variable);
                 if (value == null && variable != null) {
@@ -269,9 +272,9 @@ public final class Matcher {
                 if (value != null && !field.condition().accepts(value)) {
                     return findNothing(seek, NO_FIELDS);
                 }
-                conditions.add(value == null ? field.condition() : Condition.equalTo(value));
+                conditions[position] = value == null ? field.condition() : Condition.equalTo(value);
             }
-            pattern = new Pattern(conditions);
+            pattern = new Pattern(List.of(conditions));
             found = Overlay.find(bags.seek(seek, pattern), seek.bag(), pattern, effects);
             return takeNext(seek);
         }
@@ -316,7 +319,9 @@ public final class Matcher {
         }
 
         private void unbind() {
-            fresh.forEach(bindings::remove);
+            for (int place = 0; place < fresh.size(); place++) {
+                bindings.remove(fresh.get(place));
+            }
         }
     }
 }

@@ -50,7 +50,8 @@ public final class Overlay {
     }
 
     private static boolean writesTo(String bag, List<Effect> effects) {
-        for (Effect effect : effects) {
+        for (int index = 0; index < effects.size(); index++) {
+            Effect effect = effects.get(index);
             if (effect.writes() && effect.bag().equals(bag)) {
                 return true;
             }
