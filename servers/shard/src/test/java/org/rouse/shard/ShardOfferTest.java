@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Offer;
@@ -208,6 +210,22 @@ class ShardOfferTest {
         ready(Offer.Kind.COVERS, true);
 
         assertThat(campus.outcomes("high")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 0", "5000, 1"})
+    void anOfferThatCoversVouchesForItsSensorAsOfItsAge(long ageMs, int doubts) {
+        campus.install("rule either; when; rd a/co2 (\"v\", > 10); or a/store (\"on\"); do; put a/count (1); end");
+        gateway.sample("a/co2", 11);
+        campus.pass(10_000);
+        gateway.mute.add("a/co2");
+        campus.submit("put a/store (\"on\")");
+        campus.pass(3_000);
+        Offer.Builder offer = Offer.newBuilder().setNumber(2).setKind(Offer.Kind.COVERS);
+        gateway.send("a/co2", GatewayItem.newBuilder().setOffer(offer.setAgeMs(ageMs)));
+        campus.pass(30_000);
+
+        assertThat(campus.mayHaveMissed("either")).hasSize(doubts);
     }
 
     private void fireWithASilentFan() {

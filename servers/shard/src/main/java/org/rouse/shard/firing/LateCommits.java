@@ -31,6 +31,7 @@ final class LateCommits {
     private final Trigger trigger;
     private final LeaderContext context;
     private final RecentWrites recent;
+    private final boolean matter;
     private final List<Late> unfollowed = new ArrayList<>(0);
 
     /** When one of its bags last changed in a way that cannot be undone, as by a hold. */
@@ -43,11 +44,12 @@ final class LateCommits {
         this.trigger = trigger;
         context = trigger.context;
         recent = trigger.firings.recentWrites;
+        matter = trigger.taken.isEmpty() || trigger.dwellUs() > 0;
     }
 
     /** A rule that takes tuples with no timer has one match for each, in whatever order they come. */
     boolean matter() {
-        return trigger.taken.isEmpty() || trigger.dwellUs() > 0;
+        return matter;
     }
 
     void came(Late commit) {

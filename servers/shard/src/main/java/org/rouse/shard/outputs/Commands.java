@@ -1,9 +1,9 @@
 package org.rouse.shard.outputs;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Stage;
@@ -53,6 +53,12 @@ public record Commands(
     }
 
     static Map<String, List<Effect>> byBag(List<Effect> effects) {
-        return effects.stream().collect(Collectors.groupingBy(Effect::bag, LinkedHashMap::new, Collectors.toList()));
+        if (effects.isEmpty()) {
+            return Map.of();
+        }
+        Map<String, List<Effect>> byBag = new LinkedHashMap<>();
+        effects.forEach(effect ->
+                byBag.computeIfAbsent(effect.bag(), any -> new ArrayList<>(2)).add(effect));
+        return byBag;
     }
 }

@@ -46,7 +46,8 @@ final class HoldClause {
     static Judgment.@Nullable Objection objection(BuildingOutputs outputs, Commands commands, WorkKind kind) {
         HoldClause clause = new HoldClause(outputs, commands, kind);
         for (List<Effect> effects : Commands.byBag(commands.all()).values()) {
-            Judgment.Objection objection = effects.get(0).leftOut() == null ? clause.play(effects) : null;
+            Judgment.Objection objection =
+                    effects.get(0).leftOut() == null && clause.mayMeetAHold(effects) ? clause.play(effects) : null;
             if (objection != null) {
                 return objection;
             }
@@ -93,6 +94,18 @@ final class HoldClause {
                             .build();
         });
         return noted;
+    }
+
+    /** Whether the device of these effects has a hold, or anybody is to give it one. */
+    private boolean mayMeetAHold(List<Effect> effects) {
+        String device = effects.get(0).bag();
+        Predicate<Effect> isAHold = effect -> effect.eventual() instanceof Effect.Hold;
+        return !outputs.state().device(device).hasPlainOutputs()
+                || Lists.any(effects, isAHold)
+                || Lists.any(outputs.claims().on(device), claim -> Lists.any(claim.effects(), isAHold))
+                || Lists.any(
+                        outputs.state().staged().on(device),
+                        part -> Lists.any(part.getOpsList(), op -> op.getVerb() == Verb.HOLD));
     }
 
     /** One device's effects. A read is judged after the holds and releases above it, and a command after its whole stage. */

@@ -72,9 +72,7 @@ final class RoomClause {
         if (commands.isSafety() || kind.isFollowUp()) {
             return null;
         }
-        List<Effect> moves = commands.all().stream()
-                .filter(effect -> effect.eventual() instanceof Effect.Hold)
-                .toList();
+        List<Effect> moves = Lists.only(commands.all(), effect -> effect.eventual() instanceof Effect.Hold);
         for (Map.Entry<String, List<Effect>> bag : Commands.byBag(moves).entrySet()) {
             String device = bag.getKey();
             Map<String, PlayedHolds> holds = new HashMap<>();
