@@ -114,6 +114,7 @@ final class BranchEndings {
     private void resolve(Branch branch, boolean commit, List<String> withheld) {
         listener.over(branch);
         admission.leave(branch);
+        boolean votesStand = branch.end == null;
         branch.end = branch.end != null ? branch.end : branch.lost("", "it is over");
         if (branch.state.isPrepared()) {
             Resolved.Builder resolved = Resolved.newBuilder()
@@ -147,7 +148,7 @@ final class BranchEndings {
             if (claim.sealed && (claim.writes || branch.state.isPrepared())) {
                 context.wakeups().signal(claim.bag);
             }
-            parts.end(claim, commit && (!withheld.contains(claim.bag) || claim.leavesCommandsOut()));
+            parts.end(claim, commit && (!withheld.contains(claim.bag) || claim.leavesCommandsOut()), votesStand);
         }
     }
 }

@@ -249,7 +249,7 @@ final class BranchGuard {
 
             @Override
             public long partNumber(String device) {
-                return claims.partNumber(branch.claims.get(device), device);
+                return claims.partNumber(branch, device);
             }
 
             @Override

@@ -198,6 +198,11 @@ final class DeviceOrders {
                 branch.request.getStaged() || branch.kind.isFollowUp() || branch.kind == WorkKind.REQUEST);
     }
 
+    /** For the commit of a held part, which the gateway knows as its first decision's. */
+    static Effort effort(Branch followUp, HeldParts.HeldFor held) {
+        return effort(held.stage().getTxn(), followUp.urgency, followUp.request.getWidth(), held.isAwaited());
+    }
+
     private static DeviceOp pinning(DeviceOp op, NumberedPart part) {
         return part.pins && op.getVerb() == Verb.RD && op.getEvent() == 0
                 ? op.toBuilder().setPins(true).build()

@@ -52,8 +52,14 @@ final class NumberedPart {
     /** The device has said that its bag does not fit, though the log has all its samples. */
     boolean foundNoFit;
 
-    /** Whether further readers may use its vote. */
+    /** Whether further readers may use its vote, or the follow-up that it is held for. */
     boolean open;
+
+    /** Set from the commit that has left it locked for a later stage. */
+    HeldParts.@Nullable HeldFor heldFor;
+
+    /** Whether its vote was counted without asking the device. */
+    boolean waived;
 
     /** Whether the part outlasts its readers, because more are likely to come. */
     boolean kept;

@@ -1,5 +1,6 @@
 package org.rouse.shard.participant;
 
+import org.rouse.messages.proto.Effort;
 import org.rouse.shard.battery.Spender;
 import org.rouse.shard.leading.Invariants;
 import org.rouse.shard.leading.LeaderContext;
@@ -14,6 +15,7 @@ final class PartEndings {
     private final DeviceOrders orders;
     private final Reachability reach;
     private final SharedVotes sharing;
+    private final HeldParts heldParts;
     private final FailureProber failureProber;
 
     PartEndings(
@@ -22,6 +24,7 @@ final class PartEndings {
             DeviceOrders orders,
             Reachability reach,
             SharedVotes sharing,
+            HeldParts heldParts,
             FailureProber failureProber) {
         this.failureProber = failureProber;
         this.context = context;
@@ -29,6 +32,7 @@ final class PartEndings {
         this.orders = orders;
         this.reach = reach;
         this.sharing = sharing;
+        this.heldParts = heldParts;
     }
 
     /** Charges the branch's round to its devices' rations. It must come before the branch's parts {@link #end}. */
@@ -41,7 +45,8 @@ final class PartEndings {
         }
     }
 
-    void end(BagClaim claim, boolean commit) {
+    /** {@code votesStand} says that nothing had stopped the branch, as something may one that is prepared. */
+    void end(BagClaim claim, boolean commit, boolean votesStand) {
         NumberedPart part = claim.part;
         if (part == null) {
             return;
@@ -49,13 +54,16 @@ final class PartEndings {
         if (commit && claim.writes) {
             Invariants.check(part.served.size() == 1, "a part that writes serves one transaction");
             claims.remove(part);
+            Effort effort = part.heldFor == null
+                    ? DeviceOrders.effort(claim.branch)
+                    : DeviceOrders.effort(claim.branch, part.heldFor);
             // A next leader must know what was withheld, and which exempt commands have been given.
             if (claim.branch.state.isPrepared() && !claim.branch.exposed && claim.branch.exemptions.isEmpty()) {
-                orders.commitAsHomeHas(part.device, part.number, DeviceOrders.effort(claim.branch));
+                orders.commitAsHomeHas(part.device, part.number, effort);
             } else {
-                orders.commit(part.device, part.number, DeviceOrders.effort(claim.branch));
+                orders.commit(part.device, part.number, effort);
             }
-        } else {
+        } else if (!(commit && votesStand && heldParts.hold(claim, part))) {
             sharing.leave(claim, !commit);
         }
     }

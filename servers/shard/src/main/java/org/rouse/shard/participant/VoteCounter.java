@@ -99,6 +99,7 @@ final class VoteCounter {
 
     /** Counts an {@code ok} for a part that the device's snapshot will carry, once the log has the part's number. */
     void waive(NumberedPart part) {
+        part.waived = true;
         Vote vote = Vote.newBuilder().setNumber(part.number).setAsk(part.ask()).build();
         context.log().afterCommit(() -> context.agenda().soon(() -> vote(part.device, vote)));
     }

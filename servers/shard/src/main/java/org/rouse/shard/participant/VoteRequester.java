@@ -88,7 +88,7 @@ final class VoteRequester {
             NumberedPart part = requireNonNull(claim.part);
             if (!part.wasAsked()) {
                 askFirst(claim, part, steady);
-            } else if (!part.offered && isAging(part, branch, 1)) {
+            } else if (!part.offered && part.heldFor == null && isAging(part, branch, 1)) {
                 askAgain(claim, part);
             }
         }
