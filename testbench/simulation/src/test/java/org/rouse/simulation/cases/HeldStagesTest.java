@@ -98,11 +98,13 @@ class HeldStagesTest {
     }
 
     @Test
-    void aNewInterlockedCommandStopsAHeldStageWhole() {
+    void anInterlockStopsAHeldStageWhole() {
         Played played = behindAFanThatHearsLate(1_000)
                 .actuators("a/pump")
-                .rules("never both\n a/pump (\"v\", 1)\n a/left (\"v\", 1)\nend")
-                .request(3_400, "start", SAFETY, "put a/pump (\"v\", 1)")
+                .device("a/leak", "sensor", "0")
+                .rules("never both; a/pump (\"v\", 1); a/left (\"v\", 1); exempt drain; end")
+                .rules("rule drain; priority safety; when; rd a/leak (\"v\", 1); do; put a/pump (\"v\", 1); end")
+                .sample(3_400, "a/leak", 1, "")
                 .request(20_000, "stop", SAFETY, "put a/pump (\"v\", 0)")
                 .play(40);
 
