@@ -20,6 +20,9 @@ import org.rouse.messages.proto.Vote;
 class OwedRoomTest {
     private static final String PUT = "put a/slot (\"v\", 1)\n";
 
+    /** After this, a later stage has to ask its devices again. */
+    private static final int UNTIL_LET_GO_MS = 3_000;
+
     private final TestCampus campus = new TestCampus();
 
     /** A stage is over only on a device that has been heard since it joined. */
@@ -65,6 +68,7 @@ class OwedRoomTest {
         campus.pass(500);
         gateway.asleep.add("a/fan");
         assertThat(outcome("put a/fan (\"v\", 1)\nthen\nput a/lamp (\"v\", 1)")).isEqualTo(COMMITTED);
+        campus.pass(UNTIL_LET_GO_MS);
 
         gateway.mute.add("a/lamp");
         gateway.asleep.clear();
@@ -86,6 +90,7 @@ class OwedRoomTest {
         campus.pass(500);
         gateway.asleep.add("a/fan");
         assertThat(outcome("put a/fan (\"v\", 1)\nthen\nput a/lamp (\"v\", 1)")).isEqualTo(COMMITTED);
+        campus.pass(UNTIL_LET_GO_MS);
         gateway.mute.add("a/lamp");
         gateway.asleep.clear();
         for (int number = 2; number < 8; number++) {

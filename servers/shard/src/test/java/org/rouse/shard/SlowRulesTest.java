@@ -34,7 +34,7 @@ class SlowRulesTest {
         gateway.asleep.add("a/fan");
         gateway.asleep.add("a/lamp");
         gateway.sample("a/co2", 11);
-        campus.pass(500);
+        campus.pass(3_500);
         gateway.asleep.remove("a/fan");
         gateway.mute.add("a/lamp");
         campus.pass(1_000);
@@ -46,7 +46,7 @@ class SlowRulesTest {
 
         assertThat(inspect(View.WAITS).getWaits(0).getBinsMap()).hasSize(1).allSatisfy((bin, count) -> {
             assertThat(count).isOne();
-            assertThat(Figures.endOfBinMs(bin)).isBetween(1_500L, 2_000L);
+            assertThat(Figures.endOfBinMs(bin)).isBetween(4_500L, 5_000L);
         });
     }
 

@@ -1,5 +1,9 @@
 package org.rouse.shard.home;
 
+import org.rouse.shard.state.Lists;
+import static java.util.Objects.requireNonNullElse;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -66,8 +70,17 @@ public final class FollowUps {
     private final Map<TxnId, Course> courses = new LinkedHashMap<>();
     private final Set<TxnId> toReview = new LinkedHashSet<>();
 
+    /** When commits are to be reviewed though nothing has changed. An entry counts only while its course has the same time. */
+    private final PriorityQueue<Due> dues = new PriorityQueue<>(Comparator.comparingLong(Due::atUs));
+
+    private boolean hasTakenOver;
+
+    private record Due(long atUs, TxnId txn) {}
+
     /** What this leader knows of one commit. */
     private static final class Course {
+        long dueUs = Long.MAX_VALUE;
+
         final Map<Integer, Tries> tries = new HashMap<>();
 
         /** What each other shard has last told of its first unfinished stage. */
@@ -127,18 +140,36 @@ public final class FollowUps {
     public void heard(Settled settled, List<StagedPart> waiting) {
         if (settled.getStage() > 0 && context.state().deliveries().containsKey(settled.getTxn())) {
             course(settled.getTxn()).abroad.put(settled.getBuilding(), new Told(settled.getStage(), waiting));
+        }
+        if (courses.containsKey(settled.getTxn())) {
             review(settled.getTxn());
         }
     }
 
-    /** Takes up what earlier leaders left, and tries again after a pause. */
+    /** Takes up what earlier leaders left, and then only what is due. A stage that waits for news costs nothing here. */
     public void tick() {
         context.ticker().briskIf(!context.state().staged().transactions().isEmpty());
-        Set<TxnId> unfinished = new LinkedHashSet<>(context.state().staged().transactions());
-        unfinished.addAll(courses.keySet());
-        for (TxnId txn : unfinished) {
-            date(txn);
-            review(txn);
+        if (context.isPaused()) {
+            return;
+        }
+        List<TxnId> due = new ArrayList<>(hasTakenOver ? Set.of() : context.state().staged().transactions());
+        hasTakenOver = true;
+        while (!dues.isEmpty() && dues.element().atUs <= context.steadyUs()) {
+            Due next = dues.remove();
+            Course course = courses.get(next.txn);
+            if (course != null && course.dueUs == next.atUs) {
+                course.dueUs = Long.MAX_VALUE;
+                due.add(next.txn);
+            }
+        }
+        due.forEach(this::review);
+    }
+
+    private void reviewBy(long atUs, TxnId txn) {
+        Course course = course(txn);
+        if (atUs < course.dueUs) {
+            course.dueUs = atUs;
+            dues.add(new Due(atUs, txn));
         }
     }
 
@@ -152,11 +183,13 @@ public final class FollowUps {
 
     /** A waiting part keeps its point for a time that counts from its commit, and the log has only when that was proposed. */
     private void date(TxnId txn) {
-        Long committedUs = context.isPaused() ? null : course(txn).committedUs;
-        if (committedUs != null
-                && context.steadyUs() - committedUs >= DATED_AFTER_US
-                && context.state().staged().of(txn).stream()
-                        .anyMatch(part -> part.getOpsCount() > 0 && !part.hasCommittedSteadyUs())) {
+        if (!Lists.any(context.state().staged().of(txn), part -> part.getOpsCount() > 0 && !part.hasCommittedSteadyUs())) {
+            return;
+        }
+        long committedUs = requireNonNullElse(course(txn).committedUs, context.steadyUs());
+        if (context.steadyUs() - committedUs < DATED_AFTER_US) {
+            reviewBy(committedUs + DATED_AFTER_US, txn);
+        } else {
             context.log()
                     .recordLazily(Fact.newBuilder()
                             .setStagesDated(StagesDated.newBuilder().setTxn(txn).setSteadyUs(committedUs)));
@@ -164,8 +197,10 @@ public final class FollowUps {
     }
 
     private void review(TxnId txn) {
-        if (!context.isPaused()
-                && (context.quarantine().isEmpty() || !context.quarantine().holds(ErrorSource.stagesOf(txn)))) {
+        if (context.isPaused()
+                || (!context.quarantine().isEmpty() && context.quarantine().holds(ErrorSource.stagesOf(txn)))) {
+            reviewBy(context.steadyUs(), txn);
+        } else {
             context.agenda().actFor(() -> ErrorSource.stagesOf(txn), () -> carryOn(txn));
         }
     }
@@ -182,13 +217,17 @@ public final class FollowUps {
             courses.remove(txn);
             return;
         }
+        date(txn);
         Course course = course(txn);
         boolean isHome = txn.getHome().equals(context.building());
         int open = isHome
                 ? home.deliveries.openStage(txn)
                 : Math.min(course.opened, context.state().staged().firstUnfinished(txn));
         Tries tries = course.tries.computeIfAbsent(open, any -> new Tries());
-        if ((open == 0 && isHome) || tries.notBeforeUs > context.steadyUs()) {
+        if (open == 0 && isHome) {
+            return;
+        } else if (tries.notBeforeUs > context.steadyUs()) {
+            reviewBy(tries.notBeforeUs, txn);
             return;
         }
         List<StagedPart> parts = new ArrayList<>(context.state().staged().waitingIn(txn, open));
@@ -212,6 +251,7 @@ public final class FollowUps {
     private void watchProof(TxnId txn) {
         for (StagedPart part : ProofWaits.awaited(context.state(), txn)) {
             context.wakeups().add(part.getBag(), new ProofNews(this, txn));
+            reviewBy(ProofWaits.dueUs(part) + 1, txn);
             HomeTransaction attempt = course(txn).attempt;
             ProofWatch.endIfOver(home, txn, attempt == null ? null : attempt.hindrance());
         }
@@ -303,6 +343,7 @@ public final class FollowUps {
                     onCommit.accept(decision);
                 } else {
                     planNext(tries, parts, transaction);
+                    reviewBy(tries.notBeforeUs, first.getStage().getTxn());
                 }
             }
         };

@@ -114,6 +114,7 @@ final class BranchEndings {
     private void resolve(Branch branch, boolean commit, List<String> withheld) {
         listener.over(branch);
         admission.leave(branch);
+        // A prepared branch may commit although a device has withdrawn its vote since.
         boolean votesStand = branch.end == null;
         branch.end = branch.end != null ? branch.end : branch.lost("", "it is over");
         if (branch.state.isPrepared()) {
@@ -141,6 +142,7 @@ final class BranchEndings {
                             Fact.newBuilder().setResolved(resolved));
         }
         parts.charge(branch, commit);
+        boolean mayHold = commit && votesStand && parts.mayHoldFor(branch);
         for (BagClaim claim : branch.claims.values()) {
             claims.remove(claim);
             searches.resolved(claim, commit);
@@ -148,7 +150,7 @@ final class BranchEndings {
             if (claim.sealed && (claim.writes || branch.state.isPrepared())) {
                 context.wakeups().signal(claim.bag);
             }
-            parts.end(claim, commit && (!withheld.contains(claim.bag) || claim.leavesCommandsOut()), votesStand);
+            parts.end(claim, commit && (!withheld.contains(claim.bag) || claim.leavesCommandsOut()), mayHold);
         }
     }
 }

@@ -1,6 +1,6 @@
 package org.rouse.shard.participant;
 
-import org.rouse.shard.state.Lists;
+import org.rouse.shard.state.ProofWaits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceOp;
@@ -44,20 +44,23 @@ final class HeldParts {
         this.sharing = sharing;
     }
 
-    /** Takes the part from a claim that has committed with its vote standing, if all that the device has locked is one later stage that needs no proof. */
+    /** For a branch that has just committed. A wait for a sensor takes far too long. */
+    boolean mayHoldFor(Branch branch) {
+        return branch.request.getStaged()
+                && context.clusterVersion() >= CLUSTER_VERSION
+                && ProofWaits.awaited(context.state(), branch.txn).isEmpty();
+    }
+
+    /** Takes the part from such a branch's claim, if all that the device has locked is one later stage. */
     boolean hold(BagClaim claim, NumberedPart part) {
         Branch branch = claim.branch;
-        int number = claim.defers ? onlyStageOf(claim.effects) : 0;
-        if (number == 0 || part.waived || context.clusterVersion() < CLUSTER_VERSION || !mayStayFor(part, HELD_US)) {
-            return false;
-        }
-        Stage stage = Stage.newBuilder().setTxn(branch.txn).setNumber(number).build();
-        if (!Lists.any(context.state().staged().on(claim.bag), owed -> owed.getStage().equals(stage) && !owed.getAwaitsProof())) {
+        int stage = claim.defers ? onlyStageOf(claim.effects) : 0;
+        if (stage == 0 || part.waived || !mayStayFor(part, HELD_US)) {
             return false;
         }
         part.heldFor = new HeldFor(
-                stage,
-                number < branch.request.getLastStage() || branch.kind == WorkKind.REQUEST);
+                Stage.newBuilder().setTxn(branch.txn).setNumber(stage).build(),
+                stage < branch.request.getLastStage() || branch.kind == WorkKind.REQUEST);
         part.open = true;
         part.served.remove(claim);
         claim.part = null;

@@ -45,8 +45,12 @@ final class PartEndings {
         }
     }
 
-    /** {@code votesStand} says that nothing had stopped the branch, as something may one that is prepared. */
-    void end(BagClaim claim, boolean commit, boolean votesStand) {
+    boolean mayHoldFor(Branch committed) {
+        return heldParts.mayHoldFor(committed);
+    }
+
+    /** With {@code mayHold}, a device of a later stage stays locked. */
+    void end(BagClaim claim, boolean commit, boolean mayHold) {
         NumberedPart part = claim.part;
         if (part == null) {
             return;
@@ -63,7 +67,7 @@ final class PartEndings {
             } else {
                 orders.commit(part.device, part.number, effort);
             }
-        } else if (!(commit && votesStand && heldParts.hold(claim, part))) {
+        } else if (!(commit && mayHold && heldParts.hold(claim, part))) {
             sharing.leave(claim, !commit);
         }
     }

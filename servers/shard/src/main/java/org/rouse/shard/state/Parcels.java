@@ -1,5 +1,6 @@
 package org.rouse.shard.state;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -145,7 +146,7 @@ public final class Parcels {
         return taken;
     }
 
-    void delivered(Receipt receipt) {
+    void delivered(Receipt receipt, Consumer<TxnId> onEach) {
         safetyNumbers.computeIfPresent(
                 receipt.getBuilding(), (any, number) -> number > receipt.getNumber() ? number : null);
         Iterator<Parcel> oldest =
@@ -157,6 +158,7 @@ public final class Parcels {
             }
             heapBytes -= weight(parcel);
             oldest.remove();
+            onEach.accept(parcel.getStage().getTxn());
         }
         queues.remove(receipt.getBuilding());
     }

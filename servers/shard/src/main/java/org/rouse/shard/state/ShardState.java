@@ -145,7 +145,7 @@ public final class ShardState {
                 parcels.release(
                         fact.getParcelsReleased().getStage(),
                         fact.getParcelsReleased().getNumber());
-            case PARCELS_DELIVERED -> parcels.delivered(fact.getParcelsDelivered());
+            case PARCELS_DELIVERED -> parcels.delivered(fact.getParcelsDelivered(), staged::heardOf);
             case SETTLED -> TransactionFacts.settle(this, fact.getSettled());
             case DISABLED -> notes.disable(fact.getDisabled());
             case RENAME_NOTICE -> notes.note(fact.getRenameNotice());

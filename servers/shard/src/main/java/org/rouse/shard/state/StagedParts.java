@@ -226,6 +226,7 @@ public final class StagedParts {
         bagsByTxn
                 .computeIfAbsent(part.getStage().getTxn(), any -> new LinkedHashSet<>())
                 .add(part.getBag());
+        changed.add(part.getStage().getTxn());
     }
 
     void date(StagesDated dated) {
@@ -242,6 +243,7 @@ public final class StagedParts {
     /** Gives each of the commit's parts a timing, where the function has one. */
     void retime(TxnId txn, Function<StagedPart, @Nullable Timing> timings) {
         for (String bag : bagsByTxn.getOrDefault(txn, Set.of())) {
+            changed.add(txn);
             requireNonNull(byBag.get(bag)).replaceAll(part -> {
                 Timing timing = isOf(part, txn) ? timings.apply(part) : null;
                 return timing == null

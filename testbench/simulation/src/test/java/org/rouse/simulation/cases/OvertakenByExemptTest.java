@@ -87,7 +87,9 @@ class OvertakenByExemptTest {
 
     @Test
     void aWithheldStageGoesAheadOnceItIsSafe() {
-        Stage stage = plant("b", "b/lamp", "put a/sign ('v', 1); then; put a/pump ('v', 80); put b/lamp ('v', 1)")
+        // The lamp is also read, so it does not stay locked, and the stage waits for its vote.
+        String actions = "rd b/lamp ('v', 0); put a/sign ('v', 1); then; put a/pump ('v', 80); put b/lamp ('v', 1)";
+        Stage stage = plant("b", "b/lamp", actions)
                 .sample(3_000, "b/switch", 1, "")
                 .fault("when: decided start, do: jam, target: device b/lamp, for: 1500ms")
                 .sample(3_700, "a/leak", 1, "")
