@@ -1,12 +1,11 @@
 package org.rouse.shard.home;
 
-import org.rouse.shard.state.Lists;
 import static java.util.Objects.requireNonNullElse;
-import java.util.Comparator;
-import java.util.PriorityQueue;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -37,6 +37,7 @@ import org.rouse.shard.proto.Progress;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.proto.StagesDated;
+import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.ProofWaits;
 import org.rouse.shard.state.StagedParts;
@@ -152,7 +153,8 @@ public final class FollowUps {
         if (context.isPaused()) {
             return;
         }
-        List<TxnId> due = new ArrayList<>(hasTakenOver ? Set.of() : context.state().staged().transactions());
+        List<TxnId> due = new ArrayList<>(
+                hasTakenOver ? Set.of() : context.state().staged().transactions());
         hasTakenOver = true;
         while (!dues.isEmpty() && dues.element().atUs <= context.steadyUs()) {
             Due next = dues.remove();
@@ -183,7 +185,8 @@ public final class FollowUps {
 
     /** A waiting part keeps its point for a time that counts from its commit, and the log has only when that was proposed. */
     private void date(TxnId txn) {
-        if (!Lists.any(context.state().staged().of(txn), part -> part.getOpsCount() > 0 && !part.hasCommittedSteadyUs())) {
+        if (!Lists.any(
+                context.state().staged().of(txn), part -> part.getOpsCount() > 0 && !part.hasCommittedSteadyUs())) {
             return;
         }
         long committedUs = requireNonNullElse(course(txn).committedUs, context.steadyUs());

@@ -1,6 +1,5 @@
 package org.rouse.shard.participant;
 
-import org.rouse.shard.state.ProofWaits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceOp;
@@ -10,6 +9,7 @@ import org.rouse.rules.Limits;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.ProofWaits;
 
 /**
  * Keeps the devices of later stages locked after the commit, so that their follow-ups need no call and no vote.

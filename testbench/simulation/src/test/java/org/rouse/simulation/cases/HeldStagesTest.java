@@ -82,7 +82,9 @@ class HeldStagesTest {
                 .play(15);
 
         assertThat(first(played, "a/left", Event.ACT)).isLessThan(3_700_000);
-        assertThat(followUps(played)).singleElement().matches(stage -> stage.ops().size() == 2);
+        assertThat(followUps(played))
+                .singleElement()
+                .matches(stage -> stage.ops().size() == 2);
         assertThat(StageVotes.of(played.record())).isEqualTo(new StageVotes(1, 1));
     }
 
