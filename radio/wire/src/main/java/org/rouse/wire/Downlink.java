@@ -155,6 +155,12 @@ public sealed interface Downlink {
         }
     }
 
+    /**
+     * The outcome in this frame is no crowd's, so calls for it end within this time. That takes the place of {@link Brief#callMs} until
+     * the next lock. Protocol 4 lacks it.
+     */
+    record Heed(int device, int ms) implements Downlink {}
+
     /** The gateway has heard the acknowledgements up to this number, so a device that hears no calls need not repeat them. */
     record Noted(int device, long number) implements Downlink {}
 

@@ -25,8 +25,10 @@ final class DownlinkKind {
     static final int COMMIT_VALUE = 4;
     static final int COMMIT_AGE = 8;
 
-    /** No commit has this code. */
+    /** No commit has these codes. */
     static final int SPACING = COMMIT | COMMIT_ACK_MASK;
+
+    static final int HEED = SPACING | COMMIT_VALUE;
 
     static final int RELEASE = 0x30;
     static final int FLOOR = 0x31;

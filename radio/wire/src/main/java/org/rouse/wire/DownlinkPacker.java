@@ -11,6 +11,7 @@ import static org.rouse.wire.DownlinkKind.COMMIT_VALUE;
 import static org.rouse.wire.DownlinkKind.FLOOR;
 import static org.rouse.wire.DownlinkKind.FRAGMENT;
 import static org.rouse.wire.DownlinkKind.GROUPS;
+import static org.rouse.wire.DownlinkKind.HEED;
 import static org.rouse.wire.DownlinkKind.LOGGED;
 import static org.rouse.wire.DownlinkKind.NAP;
 import static org.rouse.wire.DownlinkKind.NEW_DEVICE;
@@ -83,6 +84,9 @@ public final class DownlinkPacker {
 
     /** Adds the item if it fits, and otherwise changes nothing. Whatever {@link Fragments#split} gives fits alone. */
     public boolean add(Downlink item) {
+        if (version < GatewayLink.VERSION && (item instanceof Downlink.Spacing || item instanceof Downlink.Heed)) {
+            throw new IllegalArgumentException("protocol " + version + " lacks " + item);
+        }
         return addAll(List.of(item));
     }
 
@@ -208,6 +212,8 @@ public final class DownlinkPacker {
             head(NAP, item).varint(nap.ms());
         } else if (item instanceof Downlink.Spacing spacing) {
             head(SPACING, item).varint(spacing.ms());
+        } else if (item instanceof Downlink.Heed heed) {
+            head(HEED, item).varint(heed.ms());
         } else if (item instanceof Downlink.Rest) {
             head(REST, item);
         } else if (item instanceof Downlink.Turn turn) {

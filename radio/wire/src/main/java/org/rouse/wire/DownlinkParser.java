@@ -13,6 +13,7 @@ import static org.rouse.wire.DownlinkKind.FAMILY_MASK;
 import static org.rouse.wire.DownlinkKind.FLOOR;
 import static org.rouse.wire.DownlinkKind.FRAGMENT;
 import static org.rouse.wire.DownlinkKind.GROUPS;
+import static org.rouse.wire.DownlinkKind.HEED;
 import static org.rouse.wire.DownlinkKind.LOGGED;
 import static org.rouse.wire.DownlinkKind.NAP;
 import static org.rouse.wire.DownlinkKind.NEW_DEVICE;
@@ -83,6 +84,9 @@ final class DownlinkParser {
         }
         if ((head & CODE_MASK) == SPACING) {
             return new Downlink.Spacing(device, in.natural());
+        }
+        if ((head & CODE_MASK) == HEED) {
+            return new Downlink.Heed(device, in.natural());
         }
         return switch (head & FAMILY_MASK) {
             case PREPARE -> prepare(head);

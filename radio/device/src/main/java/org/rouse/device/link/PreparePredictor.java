@@ -7,11 +7,14 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.rouse.device.Board;
 import org.rouse.device.DevicePoint;
+import org.rouse.device.Uptime;
 import org.rouse.device.memory.Memory;
 import org.rouse.device.memory.StoredTuple;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
+import org.rouse.wire.Brief;
 import org.rouse.wire.Cover;
+import org.rouse.wire.Downlink;
 import org.rouse.wire.Op;
 
 /**
@@ -28,6 +31,8 @@ final class PreparePredictor {
     private final Memory memory;
     private int point;
     private long servedUs = Long.MIN_VALUE / 2;
+    private long heededUs = Long.MIN_VALUE;
+    private int heedsAfterMs;
 
     PreparePredictor(Board board, Memory memory) {
         this.board = board;
@@ -54,9 +59,15 @@ final class PreparePredictor {
         servedUs = board.uptimeUs();
     }
 
-    /** When it last held a lock, or was served. A call that ends soon after that began before, and was for the same. */
-    long servedUs() {
-        return servedUs;
+    void heed(Downlink.Heed heed) {
+        heededUs = board.uptimeUs();
+        heedsAfterMs = heed.ms();
+    }
+
+    /** A call that ends soon after it last held a lock, or was served, began before that and was for the same. */
+    long ignoresCallsUntilUs(Brief brief) {
+        int ms = heededUs >= servedUs ? Math.min(heedsAfterMs, brief.callMs()) : brief.callMs();
+        return servedUs + ms * Uptime.MS + Board.WAKING_US;
     }
 
     /** The ops to lock now, if any. A put among them only stands in for the one that is to come. */

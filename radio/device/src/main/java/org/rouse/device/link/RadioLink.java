@@ -151,7 +151,7 @@ public final class RadioLink {
         if (joiner == null && retransmitTimer.called()) {
             return;
         }
-        long ignoresUntilUs = preparePredictor.servedUs() + brief.callMs() * MS + Board.WAKING_US;
+        long ignoresUntilUs = preparePredictor.ignoresCallsUntilUs(brief);
         if (joiner == null && board.uptimeUs() < ignoresUntilUs) {
             idleCalls.ignoreUntil(ignoresUntilUs);
         } else if (joiner != null || !brief.answersCalls() || !voteHandler.answerCall(brief, sampler.nowMs())) {
@@ -311,6 +311,8 @@ public final class RadioLink {
             retransmitTimer.nap(nap.ms() * MS);
         } else if (item instanceof Downlink.Spacing spacing) {
             briefing.space(spacing);
+        } else if (item instanceof Downlink.Heed heed) {
+            preparePredictor.heed(heed);
         } else if (item instanceof Downlink.Rest) {
             retransmitTimer.rest();
         } else if (item instanceof Downlink.Attend attend) {

@@ -49,8 +49,8 @@ public final class OutgoingFrame {
         return hops;
     }
 
-    /** Whether its version of the protocol has {@link Downlink.Spacing}. */
-    public boolean hasSpacings() {
+    /** Whether its version of the protocol has the items that the previous one lacks. */
+    public boolean hasNewItems() {
         return packer.version() > GatewayLink.PREVIOUS_VERSION;
     }
 

@@ -13,6 +13,7 @@ import org.rouse.messages.proto.Start;
 import org.rouse.wire.Cover;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Fragments;
+import org.rouse.wire.GatewayLink;
 import org.rouse.wire.OfferClock;
 import org.rouse.wire.ShortNumbers;
 import org.rouse.wire.ShortUplink;
@@ -139,6 +140,11 @@ public final class Peer {
 
     public boolean hearsCalls() {
         return hearsCalls;
+    }
+
+    /** Whether it was last heard in the newest version of the protocol. */
+    public boolean knowsNewItems() {
+        return spoken.heard == GatewayLink.VERSION;
     }
 
     public boolean has(PointSpec.Role role) {

@@ -127,6 +127,11 @@ final class Briefer {
         return groups.isInCrowd();
     }
 
+    /** How long one call takes. */
+    int callMs() {
+        return ms((double) channel.timing().callUs());
+    }
+
     void asked() {
         hasBeenAsked = true;
     }
@@ -216,7 +221,7 @@ final class Briefer {
                 ms((knobs.us(TuningParameter.COPY_GAP_MS) + timing.spread() * timing.hopUs(0)) * (hops - 1)),
                 ms((double) (roundTripUs + slowLogUs)),
                 ms(chatty ? 3 * framesUs : offers && !wastes && called && !inCrowd ? callsUs : framesUs + slowLogUs),
-                inCrowd ? CROWD_CALLS_MS : ms((double) timing.callUs()),
+                inCrowd ? CROWD_CALLS_MS : callMs(),
                 ms((double) knobs.us(TuningParameter.GUARD_MS)),
                 called ? ms((double) (knobs.us(TuningParameter.MEET_MS) + timing.slowerCallUs())) : 0,
                 listensMs,

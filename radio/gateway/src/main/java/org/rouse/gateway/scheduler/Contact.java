@@ -154,7 +154,7 @@ final class Contact {
 
     /** Whether a call would now be taken for one about an outcome that it has just had. */
     boolean ignoresCalls(long nowUs) {
-        return nowUs + 2 * channel.timing().callUs() < outcomeSender.firstToldUs() + brief().callMs() * 1_000L;
+        return nowUs + 2 * channel.timing().callUs() < outcomeSender.firstToldUs() + outcomeSender.ignoresCallsUs();
     }
 
     /** One that hears calls goes on listening, since the gateway takes it to be within reach whenever it is not asleep. */

@@ -150,6 +150,11 @@ final class OutcomeSender {
         return owed.firstToldUs;
     }
 
+    /** For how long after its outcome it takes a call for one more about that. */
+    long ignoresCallsUs() {
+        return 1_000L * (heedsCalls() ? contact.briefer.callMs() : contact.brief().callMs());
+    }
+
     /** Whether all that it lacks is a "logged", for which it is not listening by itself. */
     boolean onlyLogsToASleeper() {
         return !owed.any && sleeps > 0;
@@ -278,6 +283,9 @@ final class OutcomeSender {
             part.sent(missed + sleeps > 0.99, nowUs);
         }
         packed |= owesLogged && !logged && frame.add(peer, peer.logged());
+        if (packed && owed.any && heedsCalls() && frame.hasNewItems()) {
+            frame.add(peer, new Downlink.Heed(peer.address(), contact.briefer.callMs()));
+        }
         if (packed && lacksFloor) {
             // It has missed a number altogether, and until it knows that, its frames have no short form.
             frame.add(peer, new Downlink.Floor(peer.address(), peer.floor()));
@@ -372,8 +380,12 @@ final class OutcomeSender {
 
     private boolean mustCallFirst() {
         return contact.brief().answersCalls()
-                && contact.brief().callMs() * 1_000L
-                        < 4 * contact.channel.timing().callUs();
+                && ignoresCallsUs() < 4 * contact.channel.timing().callUs();
+    }
+
+    /** The brief of a crowd's member has it ignore calls for as long as a crowd's go on, which would hold up its next command. */
+    private boolean heedsCalls() {
+        return owed.ofFew && contact.briefer.isInCrowd() && peer.knowsNewItems();
     }
 
     /** Among a crowd, some path is worse than it has seemed so far. */

@@ -59,6 +59,9 @@ final class OwedOutcomes {
     boolean movesCrowd;
     long movesSinceUs;
 
+    /** Whether all of the last that there were belong to transactions with few devices. */
+    boolean ofFew;
+
     /** When an acknowledgement is overdue. */
     long pollsUs = NEVER;
 
@@ -188,6 +191,7 @@ final class OwedOutcomes {
         for (Part part : peer.parts()) {
             Told told = told(part);
             if (told != null && told.blind) {
+                ofFew = (ofFew || !any) && isOfFew(part);
                 any = true;
                 movesSinceUs = !moves && part.moves() ? part.knownUs() : movesSinceUs;
                 moves |= part.moves();
@@ -244,6 +248,10 @@ final class OwedOutcomes {
     /** A sleeper asks only after seconds, so it confirms its outcome, unless the channel has no room for that. */
     private boolean confirms(Part part) {
         return peer.hearsCalls() && !part.isOfCrowd() && !contact.channel.isBacklogged();
+    }
+
+    private static boolean isOfFew(Part part) {
+        return !part.isOfCrowd() && !Contact.isWide(part.effort()) && !part.isUnwantedReady();
     }
 
     private static boolean isAwaited(Part part) {
