@@ -161,6 +161,15 @@ public sealed interface Downlink {
      */
     record Heed(int device, int ms) implements Downlink {}
 
+    /** What the items before this have made it say at once goes in at least so many copies. Protocol 4 lacks it. */
+    record Copies(int device, int count) implements Downlink {
+        public static final int MOST = 6;
+
+        public Copies {
+            count = Math.min(count, MOST);
+        }
+    }
+
     /** The gateway has heard the acknowledgements up to this number, so a device that hears no calls need not repeat them. */
     record Noted(int device, long number) implements Downlink {}
 

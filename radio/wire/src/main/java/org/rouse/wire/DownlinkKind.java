@@ -29,6 +29,7 @@ final class DownlinkKind {
     static final int SPACING = COMMIT | COMMIT_ACK_MASK;
 
     static final int HEED = SPACING | COMMIT_VALUE;
+    static final int COPIES = SPACING | COMMIT_AGE;
 
     static final int RELEASE = 0x30;
     static final int FLOOR = 0x31;

@@ -8,6 +8,7 @@ import static org.rouse.wire.DownlinkKind.CHALLENGE;
 import static org.rouse.wire.DownlinkKind.COMMIT;
 import static org.rouse.wire.DownlinkKind.COMMIT_AGE;
 import static org.rouse.wire.DownlinkKind.COMMIT_VALUE;
+import static org.rouse.wire.DownlinkKind.COPIES;
 import static org.rouse.wire.DownlinkKind.FLOOR;
 import static org.rouse.wire.DownlinkKind.FRAGMENT;
 import static org.rouse.wire.DownlinkKind.GROUPS;
@@ -84,7 +85,7 @@ public final class DownlinkPacker {
 
     /** Adds the item if it fits, and otherwise changes nothing. Whatever {@link Fragments#split} gives fits alone. */
     public boolean add(Downlink item) {
-        if (version < GatewayLink.VERSION && (item instanceof Downlink.Spacing || item instanceof Downlink.Heed)) {
+        if (version < GatewayLink.VERSION && (item instanceof Downlink.Spacing || item instanceof Downlink.Heed || item instanceof Downlink.Copies)) {
             throw new IllegalArgumentException("protocol " + version + " lacks " + item);
         }
         return addAll(List.of(item));
@@ -214,6 +215,8 @@ public final class DownlinkPacker {
             head(SPACING, item).varint(spacing.ms());
         } else if (item instanceof Downlink.Heed heed) {
             head(HEED, item).varint(heed.ms());
+        } else if (item instanceof Downlink.Copies copies) {
+            head(COPIES, item).varint(copies.count());
         } else if (item instanceof Downlink.Rest) {
             head(REST, item);
         } else if (item instanceof Downlink.Turn turn) {

@@ -10,6 +10,7 @@ import static org.rouse.wire.DownlinkKind.COMMIT_ACK_MASK;
 import static org.rouse.wire.DownlinkKind.COMMIT_AGE;
 import static org.rouse.wire.DownlinkKind.COMMIT_VALUE;
 import static org.rouse.wire.DownlinkKind.FAMILY_MASK;
+import static org.rouse.wire.DownlinkKind.COPIES;
 import static org.rouse.wire.DownlinkKind.FLOOR;
 import static org.rouse.wire.DownlinkKind.FRAGMENT;
 import static org.rouse.wire.DownlinkKind.GROUPS;
@@ -82,11 +83,8 @@ final class DownlinkParser {
                     (head & SHORT_VALUE) == 0 ? null : ValueCodec.read(in),
                     (head & SHORT_LOGGED) == 0 ? 0 : in.number());
         }
-        if ((head & CODE_MASK) == SPACING) {
-            return new Downlink.Spacing(device, in.natural());
-        }
-        if ((head & CODE_MASK) == HEED) {
-            return new Downlink.Heed(device, in.natural());
+        if ((head & (FAMILY_MASK | COMMIT_ACK_MASK)) == SPACING) {
+            return other(head & CODE_MASK);
         }
         return switch (head & FAMILY_MASK) {
             case PREPARE -> prepare(head);
@@ -109,6 +107,9 @@ final class DownlinkParser {
             case LOGGED -> new Downlink.Logged(device, in.natural(), in.number());
             case NOTED -> new Downlink.Noted(device, number());
             case NAP -> new Downlink.Nap(device, in.natural());
+            case SPACING -> new Downlink.Spacing(device, in.natural());
+            case HEED -> new Downlink.Heed(device, in.natural());
+            case COPIES -> new Downlink.Copies(device, in.natural());
             case REST -> new Downlink.Rest(device);
             case ATTEND, ATTEND_FOR_SAFETY ->
                 new Downlink.Attend(device, in.natural(), in.natural(), in.natural(), code == ATTEND_FOR_SAFETY);

@@ -313,6 +313,8 @@ public final class RadioLink {
             briefing.space(spacing);
         } else if (item instanceof Downlink.Heed heed) {
             preparePredictor.heed(heed);
+        } else if (item instanceof Downlink.Copies copies && outbox.hasCopiesLeft() && energyAccount.mayAnswer()) {
+            outbox.speak(copies.count());
         } else if (item instanceof Downlink.Rest) {
             retransmitTimer.rest();
         } else if (item instanceof Downlink.Attend attend) {

@@ -201,7 +201,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
 
     @Override
     public void received(Session session, List<ShardItem> items) {
-        for (ShardItem item : items) {
+        for (ShardItem item : ShardItems.withStageWidths(items)) {
             Peer peer = byAddress.get(item.getDevice());
             if (peer == null || !session.equals(peer.session)) {
                 continue;

@@ -165,8 +165,8 @@ public final class Part {
         return ofCrowd;
     }
 
-    public void setOfCrowd() {
-        ofCrowd = true;
+    public void setOfCrowd(boolean is) {
+        ofCrowd = is;
     }
 
     public boolean wasOffered() {

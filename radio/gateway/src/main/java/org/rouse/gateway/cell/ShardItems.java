@@ -1,5 +1,9 @@
 package org.rouse.gateway.cell;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.rouse.gateway.cell.Part.Stage;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Commit;
@@ -69,6 +73,30 @@ final class ShardItems {
         peer.loggedNews |= peer.samples.log(member.getLoggedSample());
         peer.samples.all(nowUs).forEach(sample -> peer.tell(peer.item().setSample(sample)));
         UnaskedVotes.repeat(peer, nowUs);
+    }
+
+    /** An awaited commit counts as wide as the commits that come with it. The rest of its transaction may be in later stages or other cells. */
+    static List<ShardItem> withStageWidths(List<ShardItem> batch) {
+        Map<Long, Integer> widths = new HashMap<>(0);
+        for (ShardItem item : batch) {
+            if (item.getCommit().getEffort().getAwaited()) {
+                widths.merge(item.getCommit().getEffort().getTransaction(), 1, Integer::sum);
+            }
+        }
+        if (widths.isEmpty()) {
+            return batch;
+        }
+        List<ShardItem> items = new ArrayList<>(batch);
+        items.replaceAll(item -> {
+            Effort effort = item.getCommit().getEffort();
+            if (!effort.getAwaited()) {
+                return item;
+            }
+            ShardItem.Builder narrowed = item.toBuilder();
+            narrowed.getCommitBuilder().getEffortBuilder().setWidth(widths.getOrDefault(effort.getTransaction(), 1));
+            return narrowed.build();
+        });
+        return items;
     }
 
     static void take(Peer peer, ShardItem item, long nowUs) {

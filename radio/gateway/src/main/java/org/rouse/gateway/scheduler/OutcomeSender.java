@@ -282,6 +282,9 @@ final class OutcomeSender {
             packed = true;
             part.sent(missed + sleeps > 0.99, nowUs);
         }
+        if (packed && frame.hasNewItems() && (owed.wantsPromptAck || (polls && owed.isAckHurried()))) {
+            frame.add(peer, PromptAck.copies(contact));
+        }
         packed |= owesLogged && !logged && frame.add(peer, peer.logged());
         if (packed && owed.any && heedsCalls() && frame.hasNewItems()) {
             frame.add(peer, new Downlink.Heed(peer.address(), contact.briefer.callMs()));

@@ -29,6 +29,10 @@ final class OwedOutcomes {
         boolean blind = true;
         boolean inFull;
         boolean prompt;
+
+        /** As a {@link PromptAck}, which is polled for while the copies still go. */
+        boolean hurried;
+
         long firstUs = NEVER;
         long pollUs = NEVER;
 
@@ -53,6 +57,7 @@ final class OwedOutcomes {
     boolean any;
 
     boolean moves;
+    boolean wantsPromptAck;
     boolean forSafety;
     boolean unwanted;
     boolean inCrowd;
@@ -94,6 +99,10 @@ final class OwedOutcomes {
             if (part.isOutcome() && !has(part)) {
                 Told told = new Told();
                 part.setNotes(told);
+                if (!Contact.isWide(part.effort())) {
+                    part.setOfCrowd(false);
+                }
+                told.hurried = PromptAck.isWanted(contact, part);
                 if (part.moves() && part.isOfCrowd() && !contact.briefer.isInCrowd()) {
                     // They have no group, and blind calls by name would take far longer than their acknowledgements.
                     told.blind = false;
@@ -117,9 +126,13 @@ final class OwedOutcomes {
         return peer.hasPart(part -> part.notes() instanceof Told told && told.prompt);
     }
 
-    /** Where losses come in bursts, blind copies share one fate. So a commit is acknowledged at once, and repeated until it is. */
+    boolean isAckHurried() {
+        return peer.hasPart(part -> part.notes() instanceof Told told && told.hurried);
+    }
+
+    /** Whether its commit is acknowledged at once, and repeated until it is. Where losses come in bursts, blind copies would share one fate. */
     boolean isPressed() {
-        return contact.channel.isInBursts()
+        return (contact.channel.isInBursts() || wantsPromptAck)
                 && moves
                 && !inCrowd
                 && peer.hearsCalls()
@@ -148,11 +161,12 @@ final class OwedOutcomes {
         Told told = requireNonNull(told(part));
         told.prompt |= !movesCrowd && (isAwaited(part) || (mayBeAsleep && confirms(part)));
         told.prompt |= part.moves() && isPressed();
-        Ack ack = polls ? Ack.NOW : !told.prompt ? Ack.LAZY : part.isSafety() && part.moves() ? Ack.SOON : Ack.NOW;
+        Ack ack = polls || told.hurried ? Ack.NOW : !told.prompt ? Ack.LAZY : part.isSafety() && part.moves() ? Ack.SOON : Ack.NOW;
         boolean isShort = ack == Ack.LAZY && !told.inFull && frame.addShortOutcome(peer, part, logs);
         if (!isShort && !frame.addOutcome(peer, part, ack)) {
             return Packed.NO_ROOM;
         }
+        stale |= told.hurried && told.firstUs == NEVER;
         told.firstUs = Math.min(told.firstUs, nowUs);
         told.earliestUs = Math.min(told.earliestUs, nowUs);
         firstToldUs = Math.max(firstToldUs, told.firstUs);
@@ -183,6 +197,7 @@ final class OwedOutcomes {
         stale = false;
         any = false;
         moves = false;
+        wantsPromptAck = false;
         forSafety = false;
         unwanted = false;
         inCrowd = false;
@@ -196,6 +211,8 @@ final class OwedOutcomes {
                 movesSinceUs = !moves && part.moves() ? part.knownUs() : movesSinceUs;
                 moves |= part.moves();
                 forSafety |= part.moves() && part.isSafety() && !part.isOfCrowd();
+                wantsPromptAck |= told.hurried;
+                pollsUs = Math.min(pollsUs, promptPollUs(told));
                 unwanted |= part.isUnwantedReady();
                 inCrowd |= part.isOfCrowd();
                 movesCrowd |= part.moves() && part.isOfCrowd() && contact.briefer.isInCrowd();
@@ -227,6 +244,7 @@ final class OwedOutcomes {
                         && contact.channel.timing().contention() == 0
                         && !contact.channel.losesToCollisions();
                 told.pollUs = (told.mayHaveActed && !told.prompt && hasRoom ? told.earliestUs : fromUs) + waitsUs;
+                told.pollUs = Math.min(told.pollUs, promptPollUs(told));
             }
             if (told != null && (!told.prompt || peer.retryBackoff().isSilent())) {
                 peer.released(part);
@@ -234,6 +252,12 @@ final class OwedOutcomes {
         }
         changed();
         survey();
+    }
+
+    private long promptPollUs(Told told) {
+        return told.hurried && told.firstUs != NEVER && peer.hearsCalls()
+                ? told.firstUs + PromptAck.overdueAfterUs(contact)
+                : NEVER;
     }
 
     private static @Nullable Told told(Part part) {

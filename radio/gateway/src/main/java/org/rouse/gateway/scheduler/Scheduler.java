@@ -229,7 +229,7 @@ public final class Scheduler implements RadioPolicy {
             }
             for (Part part : contact.peer.parts()) {
                 if (sizes.getOrDefault(part.effort().getTransaction(), 0) >= Contact.WIDE) {
-                    part.setOfCrowd();
+                    part.setOfCrowd(true);
                     contact.outcomeSender.changed();
                 }
             }
