@@ -85,7 +85,10 @@ public final class DownlinkPacker {
 
     /** Adds the item if it fits, and otherwise changes nothing. Whatever {@link Fragments#split} gives fits alone. */
     public boolean add(Downlink item) {
-        if (version < GatewayLink.VERSION && (item instanceof Downlink.Spacing || item instanceof Downlink.Heed || item instanceof Downlink.Copies)) {
+        if (version < GatewayLink.VERSION
+                && (item instanceof Downlink.Spacing
+                        || item instanceof Downlink.Heed
+                        || item instanceof Downlink.Copies)) {
             throw new IllegalArgumentException("protocol " + version + " lacks " + item);
         }
         return addAll(List.of(item));

@@ -38,9 +38,15 @@ final class Items {
                         random.nextBoolean() ? null : value(),
                         new Downlink.StageAge(
                                 random.nextBoolean(), random.nextBoolean(), natural(), natural() - 1L, natural()));
-            case 5 -> random.nextBoolean() ? new Downlink.Briefing(device, natural(), brief()) : new Downlink.Heed(device, natural());
+            case 5 ->
+                random.nextBoolean()
+                        ? new Downlink.Briefing(device, natural(), brief())
+                        : new Downlink.Heed(device, natural());
             case 6 -> random.nextBoolean() ? new Downlink.Rest(device) : new Downlink.Turn(device, random.nextInt(20));
-            case 7 -> random.nextBoolean() ? new Downlink.Attend(device, natural(), natural(), natural(), natural() % 2 == 0) : new Downlink.Copies(device, natural());
+            case 7 ->
+                random.nextBoolean()
+                        ? new Downlink.Attend(device, natural(), natural(), natural(), natural() % 2 == 0)
+                        : new Downlink.Copies(device, natural());
             case 8 -> random.nextBoolean() ? new Downlink.Ping(device) : new Downlink.Spacing(device, natural());
             case 9 ->
                 Downlink.ShortOutcome.of(

@@ -152,7 +152,8 @@ final class OutcomeSender {
 
     /** For how long after its outcome it takes a call for one more about that. */
     long ignoresCallsUs() {
-        return 1_000L * (heedsCalls() ? contact.briefer.callMs() : contact.brief().callMs());
+        return 1_000L
+                * (heedsCalls() ? contact.briefer.callMs() : contact.brief().callMs());
     }
 
     /** Whether all that it lacks is a "logged", for which it is not listening by itself. */

@@ -161,7 +161,9 @@ final class OwedOutcomes {
         Told told = requireNonNull(told(part));
         told.prompt |= !movesCrowd && (isAwaited(part) || (mayBeAsleep && confirms(part)));
         told.prompt |= part.moves() && isPressed();
-        Ack ack = polls || told.hurried ? Ack.NOW : !told.prompt ? Ack.LAZY : part.isSafety() && part.moves() ? Ack.SOON : Ack.NOW;
+        Ack ack = polls || told.hurried
+                ? Ack.NOW
+                : !told.prompt ? Ack.LAZY : part.isSafety() && part.moves() ? Ack.SOON : Ack.NOW;
         boolean isShort = ack == Ack.LAZY && !told.inFull && frame.addShortOutcome(peer, part, logs);
         if (!isShort && !frame.addOutcome(peer, part, ack)) {
             return Packed.NO_ROOM;

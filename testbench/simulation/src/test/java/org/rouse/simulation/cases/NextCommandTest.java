@@ -1,5 +1,6 @@
 package org.rouse.simulation.cases;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.record.DeviceLine.Event.ACT;
 
@@ -49,6 +50,31 @@ class NextCommandTest {
         assertThat(acts).hasSize(5);
         for (int n = 1; n <= 3; n++) {
             assertThat(acts.get(n + 1).atUs() / 1_000 - (5_000 + 70L * n)).isLessThan(40);
+        }
+    }
+
+    @Test
+    void aMemberThatIsAloneInItsStageAcknowledgesAtOnce() {
+        stage.actuators("a/damper-fan")
+                .rules("""
+                rule purge
+                when
+                  rd a/co2 ("v", 2)
+                do
+                  put a/damper-fan ("v", 80)
+                then
+                """
+                        + IntStream.range(0, 30)
+                                .mapToObj(n -> "put a/damper-" + n + " (\"v\", 9)\n")
+                                .collect(joining()) + "end");
+        stage.request(1_000, "briefs", Priority.NORMAL, "put a/damper-fan (\"v\", 1)");
+        stage.sample(5_000, "a/co2", 2, "");
+
+        Played played = stage.play(12);
+
+        long fanUs = played.lines("a/damper-fan", ACT).get(1).atUs();
+        for (int n = 0; n < 30; n++) {
+            assertThat(played.lines("a/damper-" + n, ACT).get(0).atUs() - fanUs).isBetween(0L, 700_000L);
         }
     }
 }
