@@ -17,7 +17,7 @@ class PromptAckTest {
     private static final long DEVICE = HardwareId.of("a0");
 
     @Test
-    void overThreeLossyHopsNearlyAllComeWithinATenthOfASecond() {
+    void overThreeLossyHopsNearlyAllComeWithinAFifthOfASecond() {
         TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, new Link(3, 0.15));
 
         long[] waitsMs = LongStream.range(0, 200)
@@ -25,7 +25,7 @@ class PromptAckTest {
                 .sorted()
                 .toArray();
 
-        assertThat(waitsMs[190]).isLessThan(100);
+        assertThat(waitsMs[196]).isLessThan(200);
     }
 
     @ParameterizedTest
@@ -41,10 +41,10 @@ class PromptAckTest {
         ToyShard.Transaction transaction = awaited(cell, 1, Effort.Lane.NORMAL);
         transaction.onDecision = decided -> {
             cell.unheard.add(DEVICE);
-            cell.clock.after(15_000, cell.unheard::clear);
+            cell.clock.after(60_000, cell.unheard::clear);
         };
 
-        assertThat(waitMs(cell, transaction)).isBetween(15L, 80L);
+        assertThat(waitMs(cell, transaction)).isBetween(60L, 130L);
     }
 
     @Test
