@@ -18,11 +18,10 @@ final class RecordedLines {
 
     static List<Line> of(List<Answer.Op> all, Predicate<String> playsBag) {
         List<Answer.Op> ops = all.stream()
-                .filter(op -> List.of("get", "put", "hold", "release").contains(op.op())
+                .filter(op -> (List.of("get", "put", "hold", "release").contains(op.op()) || op.proof() != null)
                         && !op.preempts()
-                        && !op.wayOut()
                         && playsBag.test(op.bag()))
-                .sorted(Comparator.comparingInt(op -> requireNonNullElse(op.stage(), 0)))
+                .sorted(Comparator.comparing(Answer.Op::wayOut).thenComparingInt(op -> requireNonNullElse(op.stage(), 0)))
                 .toList();
         List<String> lines = new ArrayList<>();
         for (int index = 0; index < ops.size(); index++) {
@@ -32,8 +31,16 @@ final class RecordedLines {
                 lines.set(lines.size() - 1, "set " + op.bag() + " " + Answers.tuple(op.tuple()));
                 continue;
             }
-            if (index > 0 && !Objects.equals(op.stage(), ops.get(index - 1).stage())) {
-                lines.add("then");
+            Answer.Op above = ops.get(Math.max(0, index - 1));
+            boolean isNewStage = !Objects.equals(op.stage(), above.stage());
+            if (op.proof() != null && index > 0) {
+                // The proofs of a stage share a line, which ends with their time.
+                String start = isNewStage ? "then when" : lines.remove(lines.size() - 1).replaceFirst("within \\d+ms$", "and");
+                lines.add(start + " rd " + op.bag() + " " + op.proof() + " within " + op.withinMs() + "ms");
+                continue;
+            }
+            if (op.wayOut() != above.wayOut() || isNewStage) {
+                lines.add(op.wayOut() != above.wayOut() ? "else" : "then");
             }
             lines.add(Answers.line(op) + (op.heldBy() != null && !op.op().equals("release") ? " under holds" : ""));
         }

@@ -28,6 +28,29 @@ class RecordedLinesTest {
                 """));
     }
 
+    @Test
+    void aCommitsProofsAndItsWayOutArePlayedToo() {
+        List<Answer.Op> ops = List.of(
+                op("put", "b/fan", "on", null, null),
+                staged("rd", "b/air-1", false, "(\"v\", > 5)"),
+                staged("rd", "b/air-2", false, "(\"v\", true)"),
+                op("put", "b/damper", "open", 1, null),
+                staged("put", "b/fan", true, null));
+
+        assertThat(RuleText.print(RecordedLines.of(ops, bag -> true))).isEqualTo("""
+                put b/fan ("v", "on")
+                then when rd b/air-1 ("v", > 5) and rd b/air-2 ("v", true) within 30s
+                put b/damper ("v", "open")
+                else
+                put b/fan ("v", "off")
+                """);
+    }
+
+    private static Answer.Op staged(String verb, String bag, boolean wayOut, @Nullable String proof) {
+        List<Object> tuple = proof == null ? List.of("v", "off") : List.of();
+        return new Answer.Op(verb, bag, tuple, null, 1, null, null, null, false, false, null, false, false, null, wayOut, proof, 30_000);
+    }
+
     private static Answer.Op op(
             String verb, String bag, String value, @Nullable Integer stage, Answer.@Nullable Holder holder) {
         return new Answer.Op(

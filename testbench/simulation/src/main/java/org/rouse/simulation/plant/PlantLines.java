@@ -9,14 +9,24 @@ final class PlantLines {
     final List<String> outputs = new ArrayList<>(List.of("a/fan", "a/damper"));
 
     private final Dice dice;
+    private final PlantProofs proofs;
     private final double holds;
     private final double stages;
 
-    PlantLines(Dice dice) {
+    PlantLines(Dice dice, PlantProofs proofs) {
         this.dice = dice;
+        this.proofs = proofs;
         outputs.addAll(dice.pick(PlantSite.OUTPUTS.subList(2, PlantSite.OUTPUTS.size()), dice.between(0, 4)));
         holds = dice.pick(List.of(0.0, 0.2, 0.4));
         stages = dice.pick(List.of(0.0, 0.3, 0.6));
+    }
+
+    /** As {@link #actions}, but perhaps with proofs. Those keep to the building in which the transaction runs. */
+    String actionsIn(String building, String owner, String... variables) {
+        List<String> own = outputs.stream().filter(output -> output.startsWith(building + "/")).toList();
+        return own.isEmpty() || !proofs.drawsOne()
+                ? actions(owner, variables)
+                : proofs.actions(building, () -> stage(own, List.of(building), owner, variables));
     }
 
     /** One to four stages, in which a single quote stands for a double one. {@code owner} is empty, or " as" and a name. */
@@ -47,8 +57,12 @@ final class PlantLines {
     }
 
     private String stage(String owner, String... variables) {
+        return stage(outputs, PlantSite.BUILDINGS, owner, variables);
+    }
+
+    private String stage(List<String> among, List<String> buildings, String owner, String... variables) {
         List<String> lines = new ArrayList<>();
-        for (String output : dice.pick(outputs, dice.pick(List.of(1, 2, 2, 3)))) {
+        for (String output : dice.pick(among, dice.pick(List.of(1, 2, 2, 3)))) {
             boolean isHeld = dice.chance(holds);
             if (isHeld) {
                 lines.add(command("hold", output, variables) + (dice.chance(0.85) ? time() : "") + owner + waiver());
@@ -58,7 +72,7 @@ final class PlantLines {
             }
         }
         if (dice.chance(0.3)) {
-            lines.add("put " + dice.pick(PlantSite.BUILDINGS) + "/notes ('done')");
+            lines.add("put " + dice.pick(buildings) + "/notes ('done')");
         }
         return String.join("; ", lines);
     }

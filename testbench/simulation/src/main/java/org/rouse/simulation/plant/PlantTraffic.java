@@ -54,11 +54,11 @@ final class PlantTraffic {
                 atMs,
                 priority(),
                 switch (dice.between(0, 4)) {
-                    case 0 -> "rd " + building + "/level (?x); " + lines.actions("", "?x");
+                    case 0 -> "rd " + building + "/level (?x); " + lines.actionsIn(building, "", "?x");
                     case 1 ->
                         "get %1$s/tokens ('token'); put %1$s/tokens ('token'); ".formatted(building)
-                                + lines.actions("");
-                    default -> lines.actions(dice.pick(List.of("", " as client:bob")));
+                                + lines.actionsIn(building, "");
+                    default -> lines.actionsIn(building, dice.pick(List.of("", " as client:bob")));
                 });
     }
 

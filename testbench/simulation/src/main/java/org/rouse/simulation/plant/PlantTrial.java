@@ -28,7 +28,7 @@ public final class PlantTrial {
     public PlantTrial(long seed) {
         Dice dice = new Dice(seed);
         PlantSite site = new PlantSite(dice.split());
-        PlantLines lines = new PlantLines(dice.split());
+        PlantLines lines = new PlantLines(dice.split(), new PlantProofs(new Dice(~seed)));
         PlantRules rules = new PlantRules(dice.split(), lines);
         PlantTraffic traffic = new PlantTraffic(dice.split(), lines);
         List<Fault> faults = new PlantTroubles(dice.split(), lines, rules.names).faults;

@@ -128,6 +128,12 @@ record Binding(
         if (line instanceof Line.Seek seek) {
             return op == null ? seek.bag().equals(Names.CLOCK) : found(seek, op, values);
         }
+        if (line instanceof Line.Proof proof) {
+            return op != null
+                    && op.verb() == RecordedOp.Verb.RD
+                    && op.stage() == proof.stage()
+                    && pattern(proof.read(), Map.of()).toString().equals(op.pattern());
+        }
         if (line instanceof Line.Put put && (op == null || !isWrittenAs(put, op))) {
             return false;
         }

@@ -39,6 +39,7 @@ public enum Check {
     BATTERY_BOUND(BatteryBound::check),
     THEN_ORDER(ThenOrder::check),
     WHOLE_STAGES(WholeStages::check),
+    PROOFS(ProofsKept::check),
     PRIORITY_ARRAY(PriorityArray::check),
     WHOLE_IN_THE_PLANT(WholeInThePlant::check),
     HELD_READS(ReadsOfHeldOutputs::check),

@@ -1,5 +1,6 @@
 package org.rouse.verification.checks;
 
+import org.rouse.verification.history.ProofCourse;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -69,6 +70,7 @@ final class OneResult {
         if (!attempt.committed()
                 && !(ThenOrder.SUPERSEDED.equals(attempt.reason())
                         && (attempt.follows() != null || EventsInOrder.mayBeSuperseded(history, attempt)))
+                && !(attempt.follows() != null && ProofCourse.UNPROVEN.equals(attempt.reason()))
                 && !(attempt.rule() != null
                         && ("missed".equals(attempt.reason()) || LoopSteps.WATCHING.equals(attempt.reason())))
                 && (attempt.reason() == null

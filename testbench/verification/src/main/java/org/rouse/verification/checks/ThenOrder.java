@@ -1,5 +1,6 @@
 package org.rouse.verification.checks;
 
+import org.rouse.rules.Proofs;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -108,13 +109,17 @@ final class ThenOrder {
                 .filter(followUp ->
                         !history.isSent(commit, followUp.attempt().ops().get(0)))
                 .forEach(followUp -> followUp.ops().stream()
-                        .filter(op -> !op.preempts())
+                        .filter(op -> !op.preempts() && (op.writes() || commit.course().proofs().isEmpty()))
                         .forEach(op -> unclaimed.add(write(followUp, op))));
         long overUs = commit.parts().stream().mapToLong(this::appliedUs).reduce(commit.decidedUs(), Math::max);
         overUs = Math.max(overUs, overUs(commit, RecordedOp.TO_OTHER_SITE, commit.decidedUs(), unclaimed));
         for (int stage = 1; stage <= Limits.STAGES; stage++) {
             overUs = Math.max(overUs, arrivedUs(commit, stage - 1));
             opened.put(new Attempt.Stage(commit.attempt().txn(), stage), overUs);
+            overUs = overUs(commit, stage, overUs, unclaimed);
+        }
+        overUs = commit.course().chosenUs(Proofs.WAY_OUT);
+        for (int stage = Proofs.WAY_OUT; stage <= Proofs.WAY_OUT + Limits.STAGES; stage++) {
             overUs = overUs(commit, stage, overUs, unclaimed);
         }
         unclaimed.forEach(write -> findings.add(
@@ -127,13 +132,14 @@ final class ThenOrder {
     private long overUs(Commit commit, int stage, long openUs, List<Write> unclaimed) {
         List<Fate> fates = new ArrayList<>();
         for (RecordedOp op : commit.attempt().ops()) {
-            if (op.stage() == stage && !history.isSent(commit, op)) {
+            if (op.stage() == stage && op.writes() && commit.course().isChosen(stage) && !history.isSent(commit, op)) {
                 Write carried = unclaimed.stream()
                         .filter(write -> carriesOut(write, op))
                         .findFirst()
                         .orElse(null);
                 unclaimed.remove(carried);
-                fates.add(new Fate(op, carried, superseder(op, carried)));
+                boolean isGivenUp = carried == null && commit.course().givenUpUs(stage) < Spans.FOREVER_US;
+                fates.add(new Fate(op, carried, isGivenUp ? null : superseder(op, carried)));
             }
         }
         List<Halt> halts = stage == RecordedOp.TO_OTHER_SITE ? List.of() : halts(commit, fates);
@@ -216,7 +222,10 @@ final class ThenOrder {
         if (carried != null) {
             judgeHalted(commit, carried, halts);
         }
-        if (isLateBetween(halts, commit, op, openUs, carried == null ? history.endUs() : carried.commit.decidedUs())) {
+        long untilUs = carried == null
+                ? Math.min(history.endUs(), commit.course().givenUpUs(op.stage()))
+                : carried.commit.decidedUs();
+        if (isLateBetween(halts, commit, op, Math.max(openUs, commit.course().chosenUs(op.stage())), untilUs)) {
             findings.add(op.bag() + " waited long after the earlier stages were applied", commit.attempt());
         }
         return carried == null ? Spans.FOREVER_US : appliedUs(carried);
@@ -268,6 +277,7 @@ final class ThenOrder {
                     carried.commit.attempt());
         }
         if (superseder.origin.decidedUs() + history.slackUs() + Times.SECOND_US < commit.decidedUs() + KEPT_US
+                && (commit.course().proofs().isEmpty() || superseder.origin.decidedUs() > commit.course().chosenUs(op.stage()) + history.slackUs())
                 && (isSafety(commit) || !isSafety(superseder.origin))) {
             findings.add(
                     "a part on " + op.bag() + " was superseded while it still kept its point", commit.attempt(), later);

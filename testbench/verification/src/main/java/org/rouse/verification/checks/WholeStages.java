@@ -1,5 +1,6 @@
 package org.rouse.verification.checks;
 
+import org.rouse.rules.Proofs;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -46,7 +47,9 @@ final class WholeStages {
                 continue;
             }
             BagHistory.Use settler = plant.settler(origin, promised);
-            boolean isSuperseded = settler != null && !settler.commit().origin().equals(origin);
+            boolean isSuperseded = settler != null
+                    && !settler.commit().origin().equals(origin)
+                    && settler.commit().decidedUs() < origin.course().givenUpUs(promised.stage());
             if (isSuperseded
                     && sources.priority(origin) == Priority.SAFETY
                     && sources.isBelowSafety(requireNonNull(settler).commit())) {
@@ -63,6 +66,7 @@ final class WholeStages {
                     judgeLeftOut(promised, followUp);
                 } else if (followUp.stage() > promised.stage()
                         && followUp.stage() != RecordedOp.TO_OTHER_SITE
+                        && Proofs.isWayOut(followUp.stage()) == Proofs.isWayOut(promised.stage())
                         && isSuperseded) {
                     judgeLater(promised, requireNonNull(settler), followUp);
                 }

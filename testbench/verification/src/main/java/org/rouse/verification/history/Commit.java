@@ -1,5 +1,8 @@
 package org.rouse.verification.history;
 
+import org.rouse.rules.Proofs;
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +21,7 @@ public final class Commit {
     private final List<Commit> followUps = new ArrayList<>(0);
     private final List<CommittedPart> parts = new ArrayList<>(0);
     private Commit origin = this;
+    private final @Nullable ProofCourse course;
 
     Commit(Attempt attempt, int index, String home, Set<String> withheld) {
         this.withheld = withheld;
@@ -30,6 +34,7 @@ public final class Commit {
                 : attempt.ops().stream()
                         .filter(op -> op.stage() == 0 && (attempt.follows() == null || !withheld.contains(op.bag())))
                         .toList();
+        course = promisedOps == 0 ? null : new ProofCourse(this);
     }
 
     public Attempt attempt() {
@@ -83,6 +88,11 @@ public final class Commit {
         promiser.followUps.add(this);
     }
 
+    /** Of a commit that {@linkplain #promisedOps promises} something. */
+    public ProofCourse course() {
+        return requireNonNull(course);
+    }
+
     public List<Commit> followUps() {
         return followUps;
     }
@@ -102,7 +112,8 @@ public final class Commit {
                                 .flatMap(followUp -> followUp.ops.stream())
                                 .filter(op -> !op.preempts())
                                 .count()
-                        == promisedOps()
+                        == attempt.ops().stream().filter(op -> op.stage() > 0 && !Proofs.isWayOut(op.stage())).count()
+                && (course == null || course.failures().isEmpty())
                 && partsOfAllStages().stream().allMatch(part -> part.applied() && !part.cameTooLate());
     }
 

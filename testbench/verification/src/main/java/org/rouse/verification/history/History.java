@@ -415,6 +415,12 @@ public final class History {
                 commit.follow(origin);
             }
         }
+        for (Attempt attempt : record.transactions()) {
+            Commit origin = attempt.follows() == null ? null : staged.get(attempt.follows().txn());
+            if (origin != null && ProofCourse.UNPROVEN.equals(attempt.reason())) {
+                origin.course().failures().add(attempt);
+            }
+        }
     }
 
     private static CommittedPart partOf(Commit commit, DeviceHistory device) {

@@ -1,0 +1,147 @@
+package org.rouse.verification.checks;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.rouse.record.Attempt;
+import org.rouse.record.RecordedOp;
+import org.rouse.rules.Line;
+import org.rouse.rules.Priority;
+import org.rouse.rules.Proofs;
+import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.History;
+import org.rouse.verification.history.ProofCourse;
+import org.rouse.verification.history.Spans;
+import org.rouse.verification.history.Times;
+
+/**
+ * A stage with a proof commits in one follow-up that reads its sensors, in time, and before anything overtakes its wait. Otherwise the
+ * wait fails once, for a cause, with an alarm. The other checks judge that follow-up's reads, and {@link ThenOrder} both courses' writes.
+ */
+final class ProofsKept {
+    private static final long NOTICED_WITHIN_US = Times.SECOND_US;
+
+    private final History history;
+    private final Findings findings;
+    private final Sources sources;
+    private final Map<String, Long> failuresBySensor = new HashMap<>();
+
+    private ProofsKept(History history, Findings findings) {
+        this.history = history;
+        this.findings = findings;
+        sources = new Sources(history);
+    }
+
+    static void check(History history, Findings findings) {
+        ProofsKept check = new ProofsKept(history, findings);
+        history.commits().stream().filter(commit -> commit.promisedOps() > 0).forEach(check::follow);
+    }
+
+    private void follow(Commit commit) {
+        ProofCourse course = commit.course();
+        Attempt failure = course.failures().isEmpty() ? null : course.failures().get(0);
+        if (course.failures().size() > 1) {
+            findings.add("one wait failed twice", commit.attempt(), course.failures().get(1));
+        }
+        Commit last = commit;
+        for (int stage : course.proofs().stream().map(RecordedOp::stage).distinct().toList()) {
+            Commit passed = course.followUp(stage);
+            if (passed == null) {
+                judgeFailure(commit, stage, last, failure);
+                return;
+            }
+            judgePass(commit, passed, last);
+            last = passed;
+        }
+        if (failure != null) {
+            findings.add("a way out was taken although no proof was awaited", commit.attempt(), failure);
+        }
+    }
+
+    private void judgePass(Commit commit, Commit passed, Commit last) {
+        for (RecordedOp proof : commit.course().proofs()) {
+            if (proof.stage() == passed.stage()
+                    && passed.ops().stream()
+                            .noneMatch(read -> read.verb() == RecordedOp.Verb.RD
+                                    && read.bag().equals(proof.bag())
+                                    && Objects.equals(read.pattern(), proof.pattern()))) {
+                findings.add("a stage ran without reading its proof on " + proof.bag(), commit.attempt(), passed.attempt());
+            }
+        }
+        if (commit.followUps().stream().filter(each -> each.stage() == passed.stage()).count() > 1) {
+            findings.add("a stage with a proof ran in pieces", commit.attempt(), passed.attempt());
+        }
+        if (ledUs(last.decidedUs(), history.proposedUs(passed)) > withinUs(commit, passed.stage()) + history.slackUs()) {
+            findings.add("a stage ran after the time for its proof", commit.attempt(), passed.attempt());
+        }
+        Commit overtaker = overtaker(commit);
+        if (overtaker != null && history.surelyBefore(overtaker, passed)) {
+            findings.add("a stage ran after its wait was overtaken", commit.attempt(), overtaker.attempt(), passed.attempt());
+        }
+    }
+
+    private void judgeFailure(Commit commit, int stage, Commit last, @Nullable Attempt failure) {
+        Commit overtaker = overtaker(commit);
+        long overtakenUs = overtaker == null ? Spans.FOREVER_US : overtaker.decidedUs();
+        long withinUs = withinUs(commit, stage);
+        long endedUs = failure == null ? history.endUs() : failure.decidedUs();
+        long spareUs = NOTICED_WITHIN_US + history.slackUs();
+        if (ledUs(last.decidedUs(), endedUs) > withinUs + spareUs || ledUs(overtakenUs, endedUs) > spareUs) {
+            findings.add("a wait for a proof went on after it was over", commit.attempt());
+        }
+        if (failure == null) {
+            return;
+        }
+        if (requireNonNull(failure.follows()).number() != stage
+                || endedUs + history.slackUs() < Math.min(history.proposedUs(last) + withinUs, overtakenUs)) {
+            findings.add("a proof was given up with no cause", commit.attempt(), failure);
+        }
+        commit.followUps().stream()
+                .filter(followUp -> followUp.stage() < Proofs.WAY_OUT && followUp.decidedUs() > endedUs + history.slackUs())
+                .forEach(late -> findings.add("a stage ran after its way out was taken", failure, late.attempt()));
+        String sensor = String.valueOf(failure.bag());
+        KnownAlarms alarms = new KnownAlarms(history);
+        if (alarms.answered(commit.home())
+                && failuresBySensor.merge(sensor, 1L, Long::sum) > alarms.raisings(ProofCourse.UNPROVEN, sensor)) {
+            findings.add("a failed proof raised no alarm", failure);
+        }
+    }
+
+    /** How much of that time the shards surely had leaders. */
+    private long ledUs(long fromUs, long toUs) {
+        return fromUs >= toUs ? 0 : toUs - fromUs - history.outages().ofShards().totalUs(fromUs, toUs);
+    }
+
+    private long withinUs(Commit commit, int stage) {
+        return sources.of(commit).stream()
+                .flatMap(source -> source.lines().stream())
+                .mapToLong(line -> line instanceof Line.Proof proof && proof.stage() == stage ? Times.micros(proof.within()) : 0)
+                .max()
+                .orElse(0);
+    }
+
+    /** The first later commit that gives one of the commit's outputs another value. */
+    private @Nullable Commit overtaker(Commit commit) {
+        ReplayedPlant plant = new ReplayedPlant(history);
+        List<RecordedOp> own = commit.attempt().ops().stream()
+                .filter(op -> !Proofs.isWayOut(op.stage()) && !op.preempts() && (plant.isCommand(op) || op.claim() != null))
+                .toList();
+        boolean isSafety = sources.priority(commit) == Priority.SAFETY;
+        return history.commits().subList(commit.index() + 1, history.commits().size()).stream()
+                .filter(other -> other.attempt().follows() == null
+                        ? sources.priority(other) != null
+                        : Proofs.isWayOut(other.stage())
+                                && !other.origin().equals(commit)
+                                && !(isSafety && sources.isBelowSafety(other)))
+                .filter(other -> other.attempt().ops().stream()
+                        .filter(op -> op.writes() && !Proofs.isWayOut(op.stage()))
+                        .anyMatch(op -> own.stream()
+                                .anyMatch(mine -> ReplayedPlant.shareAPlace(op, mine) && !Objects.equals(op.tuple(), mine.tuple()))))
+                .findFirst()
+                .orElse(null);
+    }
+}
