@@ -277,7 +277,7 @@ final class ThenOrder {
                     carried.commit.attempt());
         }
         if (superseder.origin.decidedUs() + history.slackUs() + Times.SECOND_US < commit.decidedUs() + KEPT_US
-                && (commit.course().proofs().isEmpty() || superseder.origin.decidedUs() > commit.course().chosenUs(op.stage()) + history.slackUs())
+                && (commit.course().proofs().isEmpty() || superseder.origin.begunUs() > commit.course().chosenUs(op.stage()) + history.slackUs())
                 && (isSafety(commit) || !isSafety(superseder.origin))) {
             findings.add(
                     "a part on " + op.bag() + " was superseded while it still kept its point", commit.attempt(), later);
