@@ -97,6 +97,9 @@ public final class FollowUps {
         /** The latest follow-up, unless it has committed. */
         @Nullable
         HomeTransaction attempt;
+
+        /** The end of the wait for a proof, for which a timer has been set. A test of rules skips idle ticks. */
+        long proofDueUs;
     }
 
     private record Told(int stage, List<StagedPart> waiting) {}
@@ -253,18 +256,22 @@ public final class FollowUps {
 
     private void watchProof(TxnId txn) {
         for (StagedPart part : ProofWaits.awaited(context.state(), txn)) {
-            context.wakeups().add(part.getBag(), new ProofNews(this, txn));
+            context.wakeups().add(part.getBag(), new ProofNews(this, part.getBag()));
             reviewBy(ProofWaits.dueUs(part) + 1, txn);
-            HomeTransaction attempt = course(txn).attempt;
-            ProofWatch.endIfOver(home, txn, attempt == null ? null : attempt.hindrance());
+            Course course = course(txn);
+            if (course.proofDueUs != ProofWaits.dueUs(part)) {
+                course.proofDueUs = ProofWaits.dueUs(part);
+                context.agenda().after(Math.max(0, course.proofDueUs + 1 - context.steadyUs()), () -> changed(txn));
+            }
+            ProofWatch.endIfOver(home, txn, course.attempt == null ? null : course.attempt.hindrance());
         }
     }
 
-    /** A record, so that a commit waits only once for a sensor's next reading. */
-    private record ProofNews(FollowUps followUps, TxnId txn) implements Runnable {
+    /** A record, so that a sensor's next reading is awaited only once, however many commits have waited for it. */
+    private record ProofNews(FollowUps followUps, String sensor) implements Runnable {
         @Override
         public void run() {
-            followUps.changed(txn);
+            followUps.context.state().staged().on(sensor).forEach(part -> followUps.changed(part.getStage().getTxn()));
         }
     }
 
