@@ -21,7 +21,8 @@ final class RecordedLines {
                 .filter(op -> (List.of("get", "put", "hold", "release").contains(op.op()) || op.proof() != null)
                         && !op.preempts()
                         && playsBag.test(op.bag()))
-                .sorted(Comparator.comparing(Answer.Op::wayOut).thenComparingInt(op -> requireNonNullElse(op.stage(), 0)))
+                .sorted(Comparator.comparing(Answer.Op::wayOut)
+                        .thenComparingInt(op -> requireNonNullElse(op.stage(), 0)))
                 .toList();
         List<String> lines = new ArrayList<>();
         for (int index = 0; index < ops.size(); index++) {
@@ -35,7 +36,9 @@ final class RecordedLines {
             boolean isNewStage = !Objects.equals(op.stage(), above.stage());
             if (op.proof() != null && index > 0) {
                 // The proofs of a stage share a line, which ends with their time.
-                String start = isNewStage ? "then when" : lines.remove(lines.size() - 1).replaceFirst("within \\d+ms$", "and");
+                String start = isNewStage
+                        ? "then when"
+                        : lines.remove(lines.size() - 1).replaceFirst("within \\d+ms$", "and");
                 lines.add(start + " rd " + op.bag() + " " + op.proof() + " within " + op.withinMs() + "ms");
                 continue;
             }

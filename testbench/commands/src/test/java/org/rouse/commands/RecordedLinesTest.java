@@ -48,7 +48,9 @@ class RecordedLinesTest {
 
     private static Answer.Op staged(String verb, String bag, boolean wayOut, @Nullable String proof) {
         List<Object> tuple = proof == null ? List.of("v", "off") : List.of();
-        return new Answer.Op(verb, bag, tuple, null, 1, null, null, null, false, false, null, false, false, null, wayOut, proof, 30_000);
+        return new Answer.Op(
+                verb, bag, tuple, null, 1, null, null, null, false, false, null, false, false, null, wayOut, proof,
+                30_000);
     }
 
     private static Answer.Op op(

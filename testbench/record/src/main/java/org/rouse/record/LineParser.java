@@ -112,7 +112,8 @@ final class LineParser {
         List<RecordedOp> ops = new ArrayList<>();
         for (JsonNode op : line.path("ops")) {
             RecordedOp.Verb verb = word(op, "op", RecordedOp.Verb.class);
-            Tuple tuple = verb == RecordedOp.Verb.NONE ? null : tuple(op.path("tuple"));
+            boolean isProof = verb == RecordedOp.Verb.RD && op.has("stage");
+            Tuple tuple = verb == RecordedOp.Verb.NONE || isProof ? null : tuple(op.path("tuple"));
             long number = op.path("number").asLong();
             RecordedOp.Claim claim = verb == RecordedOp.Verb.HOLD || verb == RecordedOp.Verb.RELEASE
                     ? new RecordedOp.Claim(

@@ -6,7 +6,7 @@ import org.rouse.tuples.Tuple;
 /**
  * One bound line of a committed transaction.
  *
- * @param tuple read, taken or put; null for {@code none}
+ * @param tuple read, taken or put; null for {@code none}, and for a proof, which is an {@code rd} with a stage
  * @param id the tuple's id in its bag; ignored for {@code none}
  * @param pattern of {@code rd} and {@code none}, as {@code Pattern.toString} gives it
  * @param number the device's part, or zero in a store bag

@@ -95,7 +95,7 @@ final class PlantStory {
     Attempt carriesOut(double decidedMs, Attempt origin, int stage, String... bags) {
         List<RecordedOp> ops = origin.ops().stream()
                 .filter(op -> op.stage() == stage && List.of(bags).contains(op.bag()))
-                .map(op -> new RecordedOp(op.verb(), op.bag(), op.tuple(), nextId++, null, 0, op.claim(), 0))
+                .map(op -> new RecordedOp(op.verb(), op.bag(), op.tuple(), nextId++, op.pattern(), 0, op.claim(), 0))
                 .toList();
         return commit(null, null, decidedMs - 30, decidedMs, ops, new Attempt.Stage(origin.txn(), stage));
     }
@@ -147,6 +147,10 @@ final class PlantStory {
                                 requireNonNull(put.owner()),
                                 Times.micros(put.lasts()));
                 ops.add(new RecordedOp(verb, put.bag(), tuple, nextId++, null, 0, claim, put.stage()));
+            } else if (line instanceof Line.Proof proof) {
+                String pattern =
+                        RuleText.print(List.<Line>of(proof.read())).strip().split(" ", 3)[2];
+                ops.add(new RecordedOp(RecordedOp.Verb.RD, proof.bag(), null, 0, pattern, 0, null, proof.stage()));
             }
         }
         return ops;
@@ -175,7 +179,7 @@ final class PlantStory {
                         op.bag(),
                         op.tuple(),
                         op.id(),
-                        null,
+                        op.pattern(),
                         numbers.getOrDefault(op.bag(), 0L),
                         op.claim(),
                         op.stage()))

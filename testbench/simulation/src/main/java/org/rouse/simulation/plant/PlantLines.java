@@ -23,7 +23,9 @@ final class PlantLines {
 
     /** As {@link #actions}, but perhaps with proofs. Those keep to the building in which the transaction runs. */
     String actionsIn(String building, String owner, String... variables) {
-        List<String> own = outputs.stream().filter(output -> output.startsWith(building + "/")).toList();
+        List<String> own = outputs.stream()
+                .filter(output -> output.startsWith(building + "/"))
+                .toList();
         return own.isEmpty() || !proofs.drawsOne()
                 ? actions(owner, variables)
                 : proofs.actions(building, () -> stage(own, List.of(building), owner, variables));

@@ -1,6 +1,5 @@
 package org.rouse.verification.checks;
 
-import org.rouse.verification.history.ProofCourse;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import org.rouse.scenario.Request;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.LockSpan;
+import org.rouse.verification.history.ProofCourse;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
 

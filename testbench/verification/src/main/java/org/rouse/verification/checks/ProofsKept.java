@@ -45,10 +45,12 @@ final class ProofsKept {
         ProofCourse course = commit.course();
         Attempt failure = course.failures().isEmpty() ? null : course.failures().get(0);
         if (course.failures().size() > 1) {
-            findings.add("one wait failed twice", commit.attempt(), course.failures().get(1));
+            findings.add(
+                    "one wait failed twice", commit.attempt(), course.failures().get(1));
         }
         Commit last = commit;
-        for (int stage : course.proofs().stream().map(RecordedOp::stage).distinct().toList()) {
+        for (int stage :
+                course.proofs().stream().map(RecordedOp::stage).distinct().toList()) {
             Commit passed = course.followUp(stage);
             if (passed == null) {
                 judgeFailure(commit, stage, last, failure);
@@ -69,18 +71,27 @@ final class ProofsKept {
                             .noneMatch(read -> read.verb() == RecordedOp.Verb.RD
                                     && read.bag().equals(proof.bag())
                                     && Objects.equals(read.pattern(), proof.pattern()))) {
-                findings.add("a stage ran without reading its proof on " + proof.bag(), commit.attempt(), passed.attempt());
+                findings.add(
+                        "a stage ran without reading its proof on " + proof.bag(), commit.attempt(), passed.attempt());
             }
         }
-        if (commit.followUps().stream().filter(each -> each.stage() == passed.stage()).count() > 1) {
+        if (commit.followUps().stream()
+                        .filter(each -> each.stage() == passed.stage())
+                        .count()
+                > 1) {
             findings.add("a stage with a proof ran in pieces", commit.attempt(), passed.attempt());
         }
-        if (ledUs(last.decidedUs(), history.proposedUs(passed)) > withinUs(commit, passed.stage()) + history.slackUs()) {
+        if (ledUs(last.decidedUs(), history.proposedUs(passed))
+                > withinUs(commit, passed.stage()) + history.slackUs()) {
             findings.add("a stage ran after the time for its proof", commit.attempt(), passed.attempt());
         }
         Commit overtaker = overtaker(commit);
         if (overtaker != null && history.surelyBefore(overtaker, passed)) {
-            findings.add("a stage ran after its wait was overtaken", commit.attempt(), overtaker.attempt(), passed.attempt());
+            findings.add(
+                    "a stage ran after its wait was overtaken",
+                    commit.attempt(),
+                    overtaker.attempt(),
+                    passed.attempt());
         }
     }
 
@@ -101,7 +112,8 @@ final class ProofsKept {
             findings.add("a proof was given up with no cause", commit.attempt(), failure);
         }
         commit.followUps().stream()
-                .filter(followUp -> followUp.stage() < Proofs.WAY_OUT && followUp.decidedUs() > endedUs + history.slackUs())
+                .filter(followUp ->
+                        followUp.stage() < Proofs.WAY_OUT && followUp.decidedUs() > endedUs + history.slackUs())
                 .forEach(late -> findings.add("a stage ran after its way out was taken", failure, late.attempt()));
         String sensor = String.valueOf(failure.bag());
         KnownAlarms alarms = new KnownAlarms(history);
@@ -119,7 +131,8 @@ final class ProofsKept {
     private long withinUs(Commit commit, int stage) {
         return sources.of(commit).stream()
                 .flatMap(source -> source.lines().stream())
-                .mapToLong(line -> line instanceof Line.Proof proof && proof.stage() == stage ? Times.micros(proof.within()) : 0)
+                .mapToLong(line ->
+                        line instanceof Line.Proof proof && proof.stage() == stage ? Times.micros(proof.within()) : 0)
                 .max()
                 .orElse(0);
     }
@@ -128,7 +141,8 @@ final class ProofsKept {
     private @Nullable Commit overtaker(Commit commit) {
         ReplayedPlant plant = new ReplayedPlant(history);
         List<RecordedOp> own = commit.attempt().ops().stream()
-                .filter(op -> !Proofs.isWayOut(op.stage()) && !op.preempts() && (plant.isCommand(op) || op.claim() != null))
+                .filter(op ->
+                        !Proofs.isWayOut(op.stage()) && !op.preempts() && (plant.isCommand(op) || op.claim() != null))
                 .toList();
         boolean isSafety = sources.priority(commit) == Priority.SAFETY;
         return history.commits().subList(commit.index() + 1, history.commits().size()).stream()
@@ -140,7 +154,8 @@ final class ProofsKept {
                 .filter(other -> other.attempt().ops().stream()
                         .filter(op -> op.writes() && !Proofs.isWayOut(op.stage()))
                         .anyMatch(op -> own.stream()
-                                .anyMatch(mine -> ReplayedPlant.shareAPlace(op, mine) && !Objects.equals(op.tuple(), mine.tuple()))))
+                                .anyMatch(mine -> ReplayedPlant.shareAPlace(op, mine)
+                                        && !Objects.equals(op.tuple(), mine.tuple()))))
                 .findFirst()
                 .orElse(null);
     }

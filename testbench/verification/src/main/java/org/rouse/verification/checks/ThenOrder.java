@@ -1,6 +1,5 @@
 package org.rouse.verification.checks;
 
-import org.rouse.rules.Proofs;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import org.rouse.record.RecordedOp;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Owners;
 import org.rouse.rules.Priority;
+import org.rouse.rules.Proofs;
 import org.rouse.rules.Rule;
 import org.rouse.site.Point;
 import org.rouse.verification.history.BagHistory;
@@ -109,7 +109,8 @@ final class ThenOrder {
                 .filter(followUp ->
                         !history.isSent(commit, followUp.attempt().ops().get(0)))
                 .forEach(followUp -> followUp.ops().stream()
-                        .filter(op -> !op.preempts() && (op.writes() || commit.course().proofs().isEmpty()))
+                        .filter(op -> !op.preempts()
+                                && (op.writes() || commit.course().proofs().isEmpty()))
                         .forEach(op -> unclaimed.add(write(followUp, op))));
         long overUs = commit.parts().stream().mapToLong(this::appliedUs).reduce(commit.decidedUs(), Math::max);
         overUs = Math.max(overUs, overUs(commit, RecordedOp.TO_OTHER_SITE, commit.decidedUs(), unclaimed));
@@ -277,7 +278,8 @@ final class ThenOrder {
                     carried.commit.attempt());
         }
         if (superseder.origin.decidedUs() + history.slackUs() + Times.SECOND_US < commit.decidedUs() + KEPT_US
-                && (commit.course().proofs().isEmpty() || superseder.origin.begunUs() > commit.course().chosenUs(op.stage()) + history.slackUs())
+                && (commit.course().proofs().isEmpty()
+                        || superseder.origin.begunUs() > commit.course().chosenUs(op.stage()) + history.slackUs())
                 && (isSafety(commit) || !isSafety(superseder.origin))) {
             findings.add(
                     "a part on " + op.bag() + " was superseded while it still kept its point", commit.attempt(), later);

@@ -1,6 +1,5 @@
 package org.rouse.verification.checks;
 
-import org.rouse.rules.Proofs;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Objects;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Priority;
+import org.rouse.rules.Proofs;
 import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.CommittedPart;

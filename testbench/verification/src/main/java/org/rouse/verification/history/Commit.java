@@ -1,14 +1,15 @@
 package org.rouse.verification.history;
 
-import org.rouse.rules.Proofs;
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
+import org.rouse.rules.Proofs;
 
 /** A committed transaction, and its parts on devices. */
 public final class Commit {
@@ -112,7 +113,9 @@ public final class Commit {
                                 .flatMap(followUp -> followUp.ops.stream())
                                 .filter(op -> !op.preempts())
                                 .count()
-                        == attempt.ops().stream().filter(op -> op.stage() > 0 && !Proofs.isWayOut(op.stage())).count()
+                        == attempt.ops().stream()
+                                .filter(op -> op.stage() > 0 && !Proofs.isWayOut(op.stage()))
+                                .count()
                 && (course == null || course.failures().isEmpty())
                 && partsOfAllStages().stream().allMatch(part -> part.applied() && !part.cameTooLate());
     }

@@ -416,7 +416,9 @@ public final class History {
             }
         }
         for (Attempt attempt : record.transactions()) {
-            Commit origin = attempt.follows() == null ? null : staged.get(attempt.follows().txn());
+            Commit origin = attempt.follows() == null
+                    ? null
+                    : staged.get(attempt.follows().txn());
             if (origin != null && ProofCourse.UNPROVEN.equals(attempt.reason())) {
                 origin.course().failures().add(attempt);
             }

@@ -1,0 +1,69 @@
+package org.rouse.verification;
+
+import static org.rouse.rules.Priority.NORMAL;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.record.Attempt;
+import org.rouse.rules.Proofs;
+import org.rouse.verification.checks.Check;
+
+/** Legal and spoiled histories of a commit at 1 s that waits 10 s for its proof. */
+class ProofsKeptTest {
+    private final PlantStory plant = new PlantStory("");
+    private final Attempt origin = plant.client(
+            1_000,
+            NORMAL,
+            "put a/fan ('v', 80); then when rd a/s ('v', > 0) within 10s; put a/damper ('v', 100); else; put a/valve ('v', 1)");
+
+    @ParameterizedTest
+    @CsvSource({"10900, a/s, true, ''", "11100, a/s, false, after the time", "5000, a/t, false, without reading"})
+    void aStageReadsItsProofInTime(int atMs, String sensor, boolean isLegal, String words) {
+        plant.carriesOut(atMs, origin, 1, sensor, "a/damper");
+
+        plant.judge(isLegal, Check.PROOFS, words);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"80, true", "0, false"})
+    void noStageRunsAfterAnotherValueForItsFan(int speed, boolean isLegal) {
+        plant.client(2_000, NORMAL, "put a/fan ('v', " + speed + ")");
+        plant.carriesOut(5_000, origin, 1, "a/s", "a/damper");
+
+        plant.judge(isLegal, Check.PROOFS, "overtaken");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"11010, true, ''", "9000, false, no cause", "13000, false, went on after it was over"})
+    void aProofFailsWhenItsTimeIsUp(int atMs, boolean isLegal, String words) {
+        fail(atMs);
+
+        plant.judge(isLegal, Check.PROOFS, words);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aWayOutRunsOnlyAfterAFailure(boolean fails) {
+        if (fails) {
+            fail(11_010);
+        } else {
+            plant.carriesOut(5_000, origin, 1, "a/s", "a/damper");
+        }
+        plant.carriesOut(11_100, origin, Proofs.WAY_OUT, "a/valve");
+
+        plant.judge(fails, Check.THEN_ORDER, "what was not promised");
+    }
+
+    @Test
+    void aStageAndAFailureExcludeEachOther() {
+        plant.carriesOut(5_000, origin, 1, "a/s", "a/damper");
+        fail(11_010);
+
+        plant.judge(false, Check.PROOFS, "no proof was awaited");
+    }
+
+    private void fail(int atMs) {
+        plant.aborts(atMs, null, new Attempt.Stage(origin.txn(), 1), "unproven", "a/s");
+    }
+}
