@@ -271,7 +271,12 @@ public final class FollowUps {
     private record ProofNews(FollowUps followUps, String sensor) implements Runnable {
         @Override
         public void run() {
-            followUps.context.state().staged().on(sensor).forEach(part -> followUps.changed(part.getStage().getTxn()));
+            followUps
+                    .context
+                    .state()
+                    .staged()
+                    .on(sensor)
+                    .forEach(part -> followUps.changed(part.getStage().getTxn()));
         }
     }
 
