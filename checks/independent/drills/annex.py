@@ -166,6 +166,7 @@ class Annex:
             add(name, "position", "actuator", {"mains": "yes"})
         for n, (plant, name) in enumerate(itertools.product(self.plants, ("pump", "valve"))):
             add(f"{plant}/{name}", "position", "actuator", {"hardware_id": f"{FAN_ID[:-1]}{n}"})
+        points.append({"device": f"{self.plants[0]}/pump", "point": "starts", "role": "slot", "type": "number", "initial": 0})
         add("x/lab/gauge", "pascal", "sensor", {"mains": "yes"})
         add("x/ward/blind", "position", "actuator")
         add("x/ward/bell", "press", "event", initial="", expires_s="never")

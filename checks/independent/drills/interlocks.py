@@ -174,6 +174,32 @@ def interlock_broken(desk):
             desk.expect_within(BOUND_S, "broken-interlock-is-told", "`interlock`, once safe", lambda: desk.alarms("interlock"), [])
 
 
+def interlock_abroad(desk):
+    """`y` decides on a start that also counts itself in the pump's slot: first in peace, and then while an exempt rule shuts the valve."""
+    _arm(desk)
+    count = f'get {PUMP} ("starts", ?n); put {PUMP} ("starts", ?n + 1)'
+    start = f'put y/skid/pump ("position", 0); {count}; put pump +'
+
+    def starts():
+        return desk.tuples(PUMP, '("starts", _)')[0][1]
+
+    with _plant(desk) as plant:
+        plant.shut_down()
+        plant.carry_out("put valve +")
+        before = starts()
+        plant.carry_out(start)
+        got = [starts(), desk.annex.positions(PUMP)[-1], desk.alarms("withheld")]
+        desk.expect("withheld-part-stays-owed", "the count, the pump and the alarms", got, [before + 1, plant.requests[-1]["values"][0], []])
+        plant.carry_out("put pump -")
+        with _without_power(desk, "y/skid/pump"), ThreadPoolExecutor(1) as pool, desk.cluster.api(BOUND_S) as api:
+            answer = pool.submit(plant.ask, start, lambda *lines: desk.run(*lines, api=api, deadline_ms=5_000), api)
+            time.sleep(STILL_S / 10)
+            plant.exempt.append(-desk.record.stamp())
+            desk.commit(f'put x/desk ("burst", {plant.exempt[0]})')
+            got = [answer.result()["outcome"], starts()]
+        desk.expect("withheld-part-stays-owed", "a start that was overtaken before its decision, and the count", got, ["aborted", before + 1])
+
+
 def interlock_renamed(desk):
     """A running plant gets another name, and then its own again."""
     _arm(desk)
@@ -206,5 +232,5 @@ def interlock_restored(desk):
 
 
 UNDER_FIRE = (interlock_race,)
-DRILLS = (interlock_refusals, interlock_broken, interlock_renamed, interlock_race)
+DRILLS = (interlock_refusals, interlock_broken, interlock_abroad, interlock_renamed, interlock_race)
 LAST_DRILLS = (interlock_restored,)

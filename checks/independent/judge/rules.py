@@ -4,6 +4,7 @@ import itertools
 from collections import defaultdict
 
 from .history import CLOCK_SLACK_S, TIMER_SLACK_S
+from .holds import VERSION_SPREADS_S
 from .lines import LINE
 from .reports import open_alarms
 
@@ -34,8 +35,20 @@ def once_a_match(history):
     for device in list(history.device_lines):
         places = {item: n for n, (_, item) in enumerate(history.device_items(device, "publish"))}
         taken = [item for _, item in history.device_items(device, "take") if item in places]
-        if taken != sorted(taken, key=places.get):
-            yield f"{device} gave up its events out of order: {taken}"
+        newest, newest_of_rule = None, {}
+        for item in taken:
+            rule = next((commit.rule for commit in history.takers[item]), None)
+            for ahead in (newest_of_rule.get(rule), newest if _orders_rivals(history, newest) else None):
+                if ahead and places[ahead] > places[item]:
+                    yield f"{device} gave up {item} after the later {ahead}"
+            newest = max(filter(None, (newest, item)), key=places.get)
+            newest_of_rule[rule] = max(filter(None, (newest_of_rule.get(rule), item)), key=places.get)
+
+
+def _orders_rivals(history, event):
+    """Whether the event was taken under this release's order. 0.4.1 orders only each rule's own, and version 6 ends its rule."""
+    since = history.latching + VERSION_SPREADS_S
+    return not history.is_upgraded or any(commit.decided > since for commit in history.takers.get(event, ()))
 
 
 def events_in_order(history):
@@ -49,7 +62,8 @@ def events_in_order(history):
                 if commit.rule and verb == "get" and event in history.stimuli:
                     queue = event[0], item[1], history.priority_of(commit.rule)
                     before, latest[queue] = latest.get(queue, event), event
-                    if history.stimuli[event]["sent"] < history.stimuli[before]["sent"]:
+                    is_promised = _orders_rivals(history, before) or any(each.rule == commit.rule for each in history.takers[before])
+                    if is_promised and history.stimuli[event]["sent"] < history.stimuli[before]["sent"]:
                         yield f"{device} took {item} for {event}, after its command for the later {before}"
 
 

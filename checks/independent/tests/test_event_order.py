@@ -28,6 +28,20 @@ class StartAndStop(Case):
         self.play([20, 22, 21])
         self.assertIn("events-in-order", self.story.broken())
 
+    def test_rules_are_ordered_only_once_an_upgrade_is_over(self):
+        for version_6, broken in ((40, set()), (10, {"events-in-order", "once-a-match"})):
+            self.setUp()
+            self.story.note("upgrade", 9)
+            self.story.note("latch-guard", version_6)
+            self.play([20, 22, 21])
+            self.assertEqual(broken, self.story.broken() & {"events-in-order", "once-a-match"})
+
+    def test_one_rule_keeps_its_order_through_an_upgrade(self):
+        self.story.note("upgrade", 9)
+        self.story.note("latch-guard", 40)
+        self.play([21, 20, 22])
+        self.assertLessEqual({"events-in-order", "once-a-match"}, self.story.broken())
+
     def test_a_higher_priority_or_another_output_may_go_first(self):
         self.story.site["priorities"]["stop"] = "manual"
         self.play([22, 20, 21])
