@@ -1242,7 +1242,7 @@ components:
         way_out: {type: boolean, description: "Only if true. With follows: the lines are those of the else of a proof."}
         building: {type: string}
         txn: {type: string, nullable: true}
-        reason: {type: string, nullable: true, description: "nok, unreachable, deadline, budget, failover, invalid, overload, missed, superseded, unproven or watching."}
+        reason: {type: string, nullable: true, description: "nok, unreachable, deadline, budget, failover, invalid, overload, missed, superseded, discarded, unproven or watching."}
         bag: {type: string, nullable: true, description: The bag that is to blame.}
         detail: {type: string, nullable: true}
         vote_age_ms: {type: integer, description: "Only of a commit on sensors' votes: the age of the oldest when it was proposed. If the log let it pass 2,000, a key's answer has the age at the commit."}

@@ -155,7 +155,8 @@ class RenamedDebtTest {
     }
 
     private static String rule(String name, String far) {
-        return RuleText.print(RuleText.parseRule("rule " + name + "; priority safety; when; rd a/store (1); " + far
-                + "; do; put a/fan (\"v\", 1); end"));
+        return RuleText.print(
+                RuleText.parseRule("rule " + name + "; priority safety; keep early events; when; rd a/store (1); " + far
+                        + "; do; put a/fan (\"v\", 1); end"));
     }
 }

@@ -103,6 +103,11 @@ public record Attempt(
         return "missed".equals(reason);
     }
 
+    /** Whether it tells of an event that came before its rule's other lines were met. */
+    public boolean discarded() {
+        return "discarded".equals(reason);
+    }
+
     public Attempt timed(long begunUs, long decidedUs) {
         return new Attempt(txn, rule, key, begunUs, decidedUs, outcome, reason, bag, ops, follows, doubt, votingUs);
     }

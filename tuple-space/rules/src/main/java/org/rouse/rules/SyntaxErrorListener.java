@@ -109,6 +109,8 @@ final class SyntaxErrorListener {
         return switch (found.getType() == RuleLexer.WORD ? found.getText() : "") {
             case "every" -> "every 30s";
             case "able" -> "put b1/lab/damper (\"position\", 0) if able";
+            case "discard", "early", "events" -> EarlyEvents.DISCARD.line();
+            case "keep" -> EarlyEvents.KEEP.line();
             case "watch" -> "watch only";
             case "label" -> "label of {zone}/box (\"design flow\")";
             case "avg", "sum", "count", "of" -> "avg of b1/*/stat (\"temp\")";

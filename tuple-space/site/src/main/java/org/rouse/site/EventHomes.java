@@ -35,7 +35,7 @@ final class EventHomes {
     void rule(Rule rule, String file, int number) {
         Map<String, Line> gets = new TreeMap<>();
         for (Line line : rule.when()) {
-            if (line instanceof Line.Seek seek && line.is(Line.Verb.GET) && mayTakeAnEvent(seek)) {
+            if (line instanceof Line.Seek seek && mayTakeAnEvent(seek, inventory)) {
                 gets.putIfAbsent(seek.bag(), seek);
             }
         }
@@ -94,9 +94,9 @@ final class EventHomes {
         return null;
     }
 
-    private boolean mayTakeAnEvent(Line.Seek get) {
-        SiteDevice device = inventory.device(get.bag());
-        String name = RuleCheck.pointNamedBy(get);
+    static boolean mayTakeAnEvent(Line line, Inventory inventory) {
+        SiteDevice device = line instanceof Line.Seek get && get.is(Line.Verb.GET) ? inventory.device(get.bag()) : null;
+        String name = RuleCheck.pointNamedBy(line);
         return device != null
                 && device.points().stream()
                         .anyMatch(point -> point.role() == Point.Role.EVENT

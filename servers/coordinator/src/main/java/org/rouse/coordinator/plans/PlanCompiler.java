@@ -30,6 +30,7 @@ import org.rouse.messages.proto.SafetyRule;
 import org.rouse.messages.proto.StoreBagSpec;
 import org.rouse.messages.proto.Unit;
 import org.rouse.rules.AbleLines;
+import org.rouse.rules.EarlyEvents;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.PairedHolds;
@@ -309,6 +310,9 @@ public final class PlanCompiler {
             farByHome.computeIfAbsent(home, any -> new LinkedHashSet<>()).addAll(farReadings.of(rule, home));
             if (!rule.resets().isEmpty()) {
                 plan(home).setHasResets(true);
+            }
+            if (rule.earlyEvents() != EarlyEvents.UNSAID) {
+                plan(home).setNamesEarlyEvents(true);
             }
             if (site.needsVersion4(rule)) {
                 plan(home).setHasSequences(true);

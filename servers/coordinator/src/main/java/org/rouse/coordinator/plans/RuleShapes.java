@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DerivationSpec;
+import org.rouse.rules.EarlyEvents;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -169,13 +170,14 @@ final class RuleShapes {
         return line instanceof Line.Seek seek ? seek.on(bag).withFields(keepsFields ? seek.fields() : List.of()) : line;
     }
 
-    /** What a rule resets is no part of its match, so a rule that gains a {@code resets} does not fire again for that. */
+    /** What a rule resets, or says of early events, is no part of its match. So a rule that gains such a line does not fire again for that. */
     private static String print(Rule rule, UnaryOperator<Line> change) {
         UnaryOperator<List<Line>> all =
                 lines -> inOrderOfBags(lines.stream().map(change).toList());
         List<Line> otherwise = rule.otherwise();
         return RuleText.print(rule.named("")
                 .resetting(List.of())
+                .with(EarlyEvents.UNSAID)
                 .withLines(
                         all.apply(rule.when()),
                         all.apply(rule.actions()),

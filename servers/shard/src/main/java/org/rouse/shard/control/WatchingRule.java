@@ -20,6 +20,7 @@ import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Disabled;
 import org.rouse.shard.state.CompiledLines;
+import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.IndexedBag;
 import org.rouse.tuples.Value;
 
@@ -62,6 +63,7 @@ final class WatchingRule extends LoggedRule {
         leftLying.removeIf(take -> !isInItsBag((Effect.Take) take));
         if (!(Matcher.solve(rule.when(), Map.of(), after(leftLying)) instanceof Matcher.Solution match)) {
             endMatch();
+            leftLying.addAll(rule.discardsEarlyEvents() ? waitingEvents() : List.of());
             return;
         }
         long nowUs = context.steadyUs();
@@ -107,6 +109,19 @@ final class WatchingRule extends LoggedRule {
             recordWatched(Controls.WOULD_HAVE_WAITED + wait);
         }
         return false;
+    }
+
+    private List<Effect> waitingEvents() {
+        List<Effect> events = new ArrayList<>(0);
+        for (Line line : rule.when()) {
+            if (line.is(Line.Verb.GET)
+                    && Matcher.solve(List.of(line), Map.of(), after(leftLying)) instanceof Matcher.Solution found
+                    && found.effects().get(0) instanceof Effect.Take take
+                    && DeviceTupleIds.isSampled(take.entry().id())) {
+                events.add(take);
+            }
+        }
+        return events;
     }
 
     private void endMatch() {

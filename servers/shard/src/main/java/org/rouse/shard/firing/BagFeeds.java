@@ -22,6 +22,7 @@ import org.rouse.shard.proto.Follow;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.SetOff;
 import org.rouse.shard.state.ClockFacts;
+import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.ShardBags;
 
 /**
@@ -290,6 +291,7 @@ public final class BagFeeds {
 
     private void record(Feed.Builder feed, long sentUs) {
         long takenUs = context.steadyUs();
+        boolean isDated = sentUs != 0 && Lists.any(feed.getChangesList(), change -> change.getTakenSteadyUs() != 0);
         RecentWrites.Order order = RecentWrites.Order.LAST;
         for (BagChange.Builder change : feed.getChangesBuilderList()) {
             if (change.getTakenSteadyUs() != 0 && sentUs != 0) {
@@ -304,7 +306,7 @@ public final class BagFeeds {
         // A change that its rules have yet to see must not share this earlier date.
         context.agenda().matchNow();
         feed.getChangesList()
-                .forEach(change -> firings.watermarks.datedLateBy(change.getBag(), change.getMayBeOlderMs()));
+                .forEach(change -> firings.watermarks.datedLateBy(change.getBag(), change.getMayBeOlderMs(), isDated));
         firings.recentWrites.nextFeedGoes(order);
         context.log().recordAsOf(takenUs, Fact.newBuilder().setFollowed(feed));
         context.agenda().matchNow();

@@ -19,6 +19,8 @@ import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.Lists;
+import org.rouse.shard.state.SupersededTuples;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
@@ -116,7 +118,7 @@ final class EventOrder {
             for (Trigger other : trigger.firings.takersOf(event.bag())) {
                 List<Entry> passed = isRival(other) ? passedOver(other, event) : List.of();
                 if (!passed.isEmpty()) {
-                    supersede(event.bag(), passed);
+                    passOver(event.bag(), passed, false);
                     String why = "a newer event has been served first, by the rule " + trigger.rule.name();
                     other.cancel(why);
                     trigger.firings.failures.abort(other.rule, Reason.SUPERSEDED, event.bag(), why);
@@ -175,24 +177,30 @@ final class EventOrder {
         return passed;
     }
 
-    private void supersede(String device, List<Entry> events) {
+    /** Hides the events from this rule. Unless they are left to others, it hides them from all, and they are taken off their device. */
+    void passOver(String device, List<Entry> events, boolean areLeftToOthers) {
         HeldUp.Builder held = HeldUp.newBuilder().setRule(trigger.id).setWhy("newer events have been served");
         HeldUp before = trigger.logged().heldUp();
         for (HeldUp.Queue queue : before == null ? List.<HeldUp.Queue>of() : before.getSupersededList()) {
             IndexedBag bag = context.state().shardBags().bag(queue.getBag());
-            if (bag == null || bag.find(Protos.pattern(queue.getPatternList())).hasNext()) {
+            SupersededTuples hidden = new SupersededTuples(List.of(queue));
+            if (bag == null || Lists.any(bag.copyOfEntries(), entry -> hidden.contain(queue.getBag(), entry))) {
                 held.addSuperseded(queue);
             }
         }
         for (Entry event : events) {
             Pattern exact = new Pattern(
                     event.tuple().fields().stream().map(Condition::equalTo).toList());
-            held.addSupersededBuilder().setBag(device).setNewestId(event.id()).addAllPattern(Protos.data(exact));
+            held.addSupersededBuilder()
+                    .setBag(device)
+                    .setNewestId(event.id())
+                    .addAllPattern(Protos.data(exact))
+                    .setLeftToOthers(areLeftToOthers);
         }
         context.log().record(Fact.newBuilder().setHeldUp(held));
     }
 
-    private static boolean takes(Trigger taker, String device, Entry event) {
+    static boolean takes(Trigger taker, String device, Entry event) {
         return taker.rule.when().stream()
                 .anyMatch(line -> line instanceof Line.Seek seek
                         && seek.verb() == Line.Verb.GET

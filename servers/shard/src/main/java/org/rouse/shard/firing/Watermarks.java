@@ -51,6 +51,7 @@ public final class Watermarks {
 
     private static final class Hearing {
         boolean isGuessedInPause;
+        boolean isDated;
         long untilUs = LineHistory.EVER_US;
         long backlogUs = LineHistory.EVER_US;
         long beforeGapUs = LineHistory.EVER_US;
@@ -99,8 +100,14 @@ public final class Watermarks {
         return context.plan().imports(bag) ? earlyByUs.getOrDefault(Names.building(bag), 0L) : 0;
     }
 
-    void datedLateBy(String bag, int atMostMs) {
+    void datedLateBy(String bag, int atMostMs, boolean isDated) {
         hearing(bag).lateByUs = atMostMs * 1_000L;
+        hearing(bag).isDated = isDated;
+    }
+
+    /** Whether the newest change to another building's bag came with its time. */
+    boolean isDated(String bag) {
+        return hearing(bag).isDated;
     }
 
     /** By how much the bag's newest change may be dated too late. */

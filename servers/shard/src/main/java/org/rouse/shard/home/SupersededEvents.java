@@ -52,7 +52,7 @@ public final class SupersededEvents implements TransactionSpec.Owner {
                                 Fact.newBuilder().setHeldUp(HeldUp.newBuilder().setRule(held.getRule())));
             }
             for (HeldUp.Queue queue : held.getSupersededList()) {
-                Entry event = SupersededTuples.isOfEvents(queue) ? unspent(queue) : null;
+                Entry event = SupersededTuples.isOfEvents(queue) && !queue.getLeftToOthers() ? unspent(queue) : null;
                 if (event != null && context.steadyUs() >= notBeforeUs) {
                     take(new Effect.Take(queue.getBag(), event));
                     return;

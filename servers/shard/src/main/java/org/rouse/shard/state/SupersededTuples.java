@@ -8,17 +8,18 @@ import org.rouse.rules.matching.Overlay;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 
-/** Tuples that are still in their bags, and that rules pass over: events that a newer one has overtaken, and whatever a release before 0.5.0 gave up as older than a {@code safety} put. */
+/** Tuples that are still in their bags, and that rules pass over: events that a newer one has overtaken or that came early, and whatever a release before 0.5.0 gave up as older than a {@code safety} put. */
 public record SupersededTuples(List<HeldUp.Queue> queues) {
     public static final SupersededTuples NONE = new SupersededTuples(List.of());
 
-    /** The rule's own, and the events of any rule, so that no edit brings those back. */
+    /** The rule's own, and the events that any rule has given up for all, so that no edit brings those back. */
     public static SupersededTuples of(ShardState state, long rule) {
         return state.heldUp().isEmpty()
                 ? NONE
                 : new SupersededTuples(state.heldUp().stream()
                         .flatMap(held -> held.getSupersededList().stream()
-                                .filter(queue -> held.getRule() == rule || isOfEvents(queue)))
+                                .filter(queue ->
+                                        held.getRule() == rule || (isOfEvents(queue) && !queue.getLeftToOthers())))
                         .toList());
     }
 

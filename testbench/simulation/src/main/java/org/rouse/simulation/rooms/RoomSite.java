@@ -137,9 +137,13 @@ final class RoomSite {
         int dwellS = dice.pick(shape.contains("E(") ? List.of(0, 0, 0, 4) : List.of(0, 0, 0, 4, 10, 16));
         String rest = dice.chance(0.08) ? "; at most every 15s" : "";
         String priority = dice.pick(List.of("safety", "safety", "safety", "normal", "normal", "manual", "comfort"));
+        String early = shape.contains("E(") && shape.contains(";")
+                ? dice.pick(List.of("; discard early events", "; keep early events"))
+                : "";
         rules.add(new RuleText(
                 name,
-                "priority " + priority + rest + "; when" + (dwellS == 0 ? "" : " for " + dwellS + "s") + "; " + lines,
+                "priority " + priority + rest + early + "; when" + (dwellS == 0 ? "" : " for " + dwellS + "s") + "; "
+                        + lines,
                 "put %s (\"%s\", %s)".formatted(fan, POINT, shape.contains("?x") ? "?x" : "80")));
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.rouse.scenario.generation.Dice;
 import org.rouse.simulation.ApartOption;
+import org.rouse.simulation.EarlyOptions;
 import org.rouse.simulation.soak.RandomSite.Spot;
 import org.rouse.site.SiteLoader;
 import org.rouse.site.SiteMistakes;
@@ -53,7 +54,11 @@ final class RuleGenerator {
                     dice.pick(FAMILIES).accept(book);
                 }
             }
-            String text = String.join("\n", book.rules);
+            String text = EarlyOptions.addedTo(
+                    String.join("\n", book.rules),
+                    randomSite.spots(EVENT).stream()
+                            .map(spot -> "get " + spot.device() + " (\"" + spot.point())
+                            .toList());
             try {
                 SiteLoader.load(randomSite.files(text));
                 return text;

@@ -97,7 +97,7 @@ class LateReadingsTest {
                 .actuators("a/fan")
                 .rules("bag a/allowed holds (3)")
                 .rules(
-                        "rule purge; priority safety; when; get a/reader (\"v\", ?id); rd a/allowed (?id); do; put a/fan (\"v\", 1); end")
+                        "rule purge; priority safety; keep early events; when; get a/reader (\"v\", ?id); rd a/allowed (?id); do; put a/fan (\"v\", 1); end")
                 .sample(2_000, "a/reader", 9, "")
                 .sample(4_000, "a/reader", 3, "")
                 .fault("at: 10s, do: kill, target: gateway a/gw, for: 75s")
@@ -471,8 +471,8 @@ class LateReadingsTest {
                 .eventLasting("a/button", expiresS)
                 .actuators("a/fan")
                 .rules("bag a/mode holds (\"armed\")")
-                .rules("rule purge; priority safety; when; " + verb
-                        + " a/button (\"v\", _); rd a/mode (\"armed\"); do; put a/fan (\"v\", 1); end")
+                .rules("rule purge; priority safety; " + (verb.equals("get") ? "keep early events; " : "") + "when; "
+                        + verb + " a/button (\"v\", _); rd a/mode (\"armed\"); do; put a/fan (\"v\", 1); end")
                 .fault("at: 10s, do: kill, target: gateway a/gw, for: 75s")
                 .sample(20_000, "a/button", 1, "");
     }

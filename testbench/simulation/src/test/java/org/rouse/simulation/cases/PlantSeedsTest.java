@@ -26,7 +26,7 @@ class PlantSeedsTest {
                 .rules(lines("rule cook; when; get a/button ('v', _); do; put a/fan ('v', 1); put a/gas ('v', 1); end"))
                 .rules(
                         lines(
-                                "rule shut; priority safety; when; get a/button ('v', 1); rd a/leak ('v', 1); do; put a/gas ('v', 0); end"))
+                                "rule shut; priority safety; keep early events; when; get a/button ('v', 1); rd a/leak ('v', 1); do; put a/gas ('v', 0); end"))
                 .fault("at: 3s, do: jam, target: device a/fan, for: 27s")
                 .sample(5_000, "a/button", 1, "")
                 .sample(10_000, "a/button", 2, "")

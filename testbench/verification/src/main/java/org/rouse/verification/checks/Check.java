@@ -22,6 +22,7 @@ public enum Check {
     ONCE_A_MATCH(OnceAMatch::check),
     MATCH_TIMING(MatchTiming::check),
     NO_MATCH_FORGOTTEN(NoMatchForgotten::check),
+    NO_EARLY_EVENTS(NoEarlyEvents::check),
     NO_SILENT_MISS(NoSilentMiss::check),
     NO_FALSE_MISS(NoFalseMiss::check),
     HONEST_DOUBT(HonestDoubt::check),

@@ -72,7 +72,9 @@ final class OneResult {
                         && (attempt.follows() != null || EventsInOrder.mayBeSuperseded(history, attempt)))
                 && !(attempt.follows() != null && ProofCourse.UNPROVEN.equals(attempt.reason()))
                 && !(attempt.rule() != null
-                        && ("missed".equals(attempt.reason()) || LoopSteps.WATCHING.equals(attempt.reason())))
+                        && ("missed".equals(attempt.reason())
+                                || attempt.discarded()
+                                || LoopSteps.WATCHING.equals(attempt.reason())))
                 && (attempt.reason() == null
                         || !REASONS.getOrDefault(attempt.outcome(), Set.of()).contains(attempt.reason()))) {
             findings.add(attempt.txn() + " failed without a reason that its outcome can have", attempt);

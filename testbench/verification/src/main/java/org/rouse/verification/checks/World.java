@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordedOp;
@@ -19,6 +20,7 @@ import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
+import org.rouse.rules.matching.Overlay;
 import org.rouse.site.Point;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -78,6 +80,21 @@ final class World implements Bags {
         DeviceHistory device = history.device(bag);
         boolean replaces = device != null && device.role(tuple) == Point.Role.ACTUATOR;
         return new Effect.Put(bag, new Entry(Long.MIN_VALUE + earlier.size(), tuple), replaces);
+    }
+
+    Bags without(Set<Effect.Take> hidden) {
+        return new Bags() {
+            @Override
+            public Iterator<Entry> find(String bag, Pattern pattern) {
+                return Overlay.only(
+                        World.this.find(bag, pattern), entry -> !hidden.contains(new Effect.Take(bag, entry)));
+            }
+
+            @Override
+            public Effect.Put put(String bag, Tuple tuple, List<Effect> earlier) {
+                return World.this.put(bag, tuple, earlier);
+            }
+        };
     }
 
     /** Whether a device would accept this, even after as many other puts as one part can have. */

@@ -1,0 +1,27 @@
+package org.rouse.simulation;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.rouse.rules.EarlyEvents;
+
+/** Has each drawn rule that takes an event beside other lines discard early events, or keep them. */
+public final class EarlyOptions {
+    private static final Pattern WHEN = Pattern.compile("(?s)\\bwhen\\b.*?[\\n;]\\s*do\\b");
+    private static final Pattern SEEK = Pattern.compile("\\b(rd|get|none|let) ");
+
+    private EarlyOptions() {}
+
+    /** @param gets how each line that takes an event begins */
+    public static String addedTo(String rules, List<String> gets) {
+        SplittableRandom random = new SplittableRandom(rules.hashCode()).split();
+        return WHEN.matcher(rules).replaceAll(found -> {
+            String when = found.group();
+            boolean mayBeEarly = gets.stream().anyMatch(when::contains)
+                    && SEEK.matcher(when).results().count() > 1;
+            EarlyEvents option = random.nextBoolean() ? EarlyEvents.DISCARD : EarlyEvents.KEEP;
+            return Matcher.quoteReplacement(mayBeEarly ? option.line() + "; " + when : when);
+        });
+    }
+}
