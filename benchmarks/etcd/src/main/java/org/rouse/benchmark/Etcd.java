@@ -103,11 +103,11 @@ final class Etcd implements Store {
     public void create(String counter) {}
 
     @Override
-    public void increment(int client, String counter) {
+    public void increment(int client, String counter, long amount) {
         Map<String, Pair> seen = lastSeen.get(client);
         Pair known = seen.getOrDefault(counter, ABSENT);
         while (true) {
-            String next = Long.toString(Long.parseLong(known.getValue()) + 1);
+            String next = Long.toString(Long.parseLong(known.getValue()) + amount);
             Swap swap = Swap.newBuilder()
                     .addGuards(Guard.newBuilder()
                             .setTarget(BY_MODIFICATION)

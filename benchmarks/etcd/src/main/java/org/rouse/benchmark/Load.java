@@ -1,5 +1,6 @@
 package org.rouse.benchmark;
 
+import java.util.concurrent.ThreadLocalRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,9 +14,10 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
-/** Clients that each increment a counter, wait for the answer, and go again. */
+/** Clients that each add to a counter, wait for the answer, and go again. The amounts are random, so no two requests have the same text. */
 record Load(int clients, Duration warmUp, Duration measured) {
     private static final int COUNTERS_A_CLIENT = 16;
+    private static final long LARGEST_AMOUNT = 1_000_000_000;
 
     enum Shape {
         /** Every client uses the same counter. */
@@ -32,10 +34,10 @@ record Load(int clients, Duration warmUp, Duration measured) {
         }
     }
 
-    /** {@code exact} is whether every counter ended at the number of its increments that were acknowledged. */
+    /** {@code exact} is whether every counter ended at the sum of its increments that were acknowledged. */
     record Result(String store, double perSecond, double p50Ms, double p99Ms, long increments, boolean exact) {}
 
-    private record Tally(Map<String, Long> increments, Histogram waitsUs, long finishedInTime) {}
+    private record Tally(long increments, Map<String, Long> sums, Histogram waitsUs, long finishedInTime) {}
 
     Result run(Store store, Shape shape) throws InterruptedException, ExecutionException {
         IntStream.range(0, clients)
@@ -54,9 +56,11 @@ record Load(int clients, Duration warmUp, Duration measured) {
         Map<String, Long> expected = new HashMap<>();
         Histogram waitsUs = new Histogram(3);
         long finishedInTime = 0;
+        long increments = 0;
         for (Future<Tally> future : tallies) {
             Tally tally = future.get();
-            tally.increments().forEach((counter, count) -> expected.merge(counter, count, Long::sum));
+            tally.sums().forEach((counter, sum) -> expected.merge(counter, sum, Long::sum));
+            increments += tally.increments();
             waitsUs.add(tally.waitsUs());
             finishedInTime += tally.finishedInTime();
         }
@@ -65,27 +69,30 @@ record Load(int clients, Duration warmUp, Duration measured) {
                 finishedInTime / (measured.toMillis() / 1e3),
                 waitsUs.getValueAtPercentile(50) / 1e3,
                 waitsUs.getValueAtPercentile(99) / 1e3,
-                expected.values().stream().mapToLong(Long::longValue).sum(),
+                increments,
                 expected.entrySet().stream().allMatch(count -> store.read(count.getKey()) == count.getValue()));
     }
 
     /** An increment that is under way when the time ends counts among the waits, or a starved client would not show. */
     private Tally drive(Store store, int client, List<String> counters, long fromNs) {
         long untilNs = fromNs + measured.toNanos();
-        Map<String, Long> increments = new HashMap<>();
+        Map<String, Long> sums = new HashMap<>();
+        long increments = 0;
         Histogram waitsUs = new Histogram(3);
         long finishedInTime = 0;
         long beganNs = System.nanoTime();
         for (int turn = 0; beganNs < untilNs; turn = (turn + 1) % counters.size()) {
-            store.increment(client, counters.get(turn));
+            long amount = ThreadLocalRandom.current().nextLong(1, LARGEST_AMOUNT);
+            store.increment(client, counters.get(turn), amount);
             long endedNs = System.nanoTime();
-            increments.merge(counters.get(turn), 1L, Long::sum);
+            sums.merge(counters.get(turn), amount, Long::sum);
+            increments++;
             if (endedNs >= fromNs) {
                 waitsUs.recordValue((endedNs - beganNs) / 1_000);
                 finishedInTime += endedNs < untilNs ? 1 : 0;
             }
             beganNs = endedNs;
         }
-        return new Tally(increments, waitsUs, finishedInTime);
+        return new Tally(increments, sums, waitsUs, finishedInTime);
     }
 }

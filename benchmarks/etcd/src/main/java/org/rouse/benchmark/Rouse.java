@@ -19,6 +19,7 @@ import org.rouse.client.Transaction;
 final class Rouse implements Store {
     private static final int MEMBERS = 3;
     private static final String BAG = "b1/counters";
+    private static final List<String> VARIABLES = List.of("n", "count", "total", "old", "before");
     private static final Map<String, String> SITE = Map.of(
             "gateways.csv", "gateway,backup\n",
             "devices.csv", "device,gateway,wake_period_s,on_demand\n",
@@ -80,8 +81,9 @@ final class Rouse implements Store {
     }
 
     @Override
-    public void increment(int client, String counter) {
-        commit("get " + BAG + " (\"" + counter + "\", ?n)\nput " + BAG + " (\"" + counter + "\", ?n + 1)");
+    public void increment(int client, String counter, long amount) {
+        String tuple = " " + BAG + " (\"" + counter + "\", ?" + VARIABLES.get(client % VARIABLES.size());
+        commit("get" + tuple + ")\nput" + tuple + " + " + amount + ")");
     }
 
     @Override

@@ -6,8 +6,8 @@ interface Store {
 
     void create(String counter);
 
-    /** Adds one, trying until that has happened exactly once. Many threads call it at once. */
-    void increment(int client, String counter);
+    /** Adds the amount, trying until that has happened exactly once. Many threads call it at once. */
+    void increment(int client, String counter, long amount);
 
     long read(String counter);
 }
