@@ -1,7 +1,6 @@
 package org.rouse.network;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -16,6 +15,8 @@ public final class Network implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MS = 1_000;
     private static final int BACKLOG = 4_096;
 
+    final SocketLanes lanes;
+
     private final Sockets sockets;
 
     /**
@@ -29,7 +30,12 @@ public final class Network implements AutoCloseable {
 
     /** The sockets are served by whatever runs this loop, and end with that. So many threads shake hands. */
     public Network(ThreadLoop loop, int threadCount) {
+        this(loop, threadCount, SocketLanes.CONNECTIONS_A_LANE);
+    }
+
+    Network(ThreadLoop loop, int threadCount, int connectionsALane) {
         sockets = loop.reactor.sockets;
+        lanes = new SocketLanes(loop.reactor, connectionsALane);
         handshakes = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("handshakes", true));
         coordinatorsHandshakes =
                 Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("handshakes", true));
@@ -65,13 +71,13 @@ public final class Network implements AutoCloseable {
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
     }
 
-    ServerBootstrap listener() {
-        return new ServerBootstrap()
+    /** Its handler is given each accepted connection, which it must pass to the {@link #lanes}. */
+    Bootstrap listener() {
+        return new Bootstrap()
                 .group(sockets)
                 .channelFactory(Sockets.KIND.listening())
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .option(ChannelOption.SO_BACKLOG, BACKLOG)
-                .childOption(ChannelOption.TCP_NODELAY, true);
+                .option(ChannelOption.SO_BACKLOG, BACKLOG);
     }
 
     @Override

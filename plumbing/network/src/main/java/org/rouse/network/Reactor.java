@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -47,6 +48,8 @@ public final class Reactor implements AutoCloseable {
     private final String name;
     private final int mostLoopsAtOnce;
     private final int cores;
+    private final boolean isLane;
+    private final List<Reactor> lanes = new CopyOnWriteArrayList<>();
     private final Consumer<Throwable> onFailure;
     private final Queue<Runnable> gathered = new ConcurrentLinkedQueue<>();
     private final List<ThreadLoop> loops = new ArrayList<>();
@@ -61,15 +64,26 @@ public final class Reactor implements AutoCloseable {
     private @Nullable Worker listener;
 
     private long listensUntilUs;
-    private boolean napping;
+    private volatile boolean napping;
     private volatile boolean closed;
 
     Reactor(String name, int mostLoopsAtOnce, int cores, Duration nap, Consumer<Throwable> onFailure) {
+        this(name, mostLoopsAtOnce, cores, new WakeupLimiter(nap.toNanos() / 1_000), false, onFailure);
+    }
+
+    private Reactor(
+            String name,
+            int mostLoopsAtOnce,
+            int cores,
+            WakeupLimiter wakeupLimiter,
+            boolean isLane,
+            Consumer<Throwable> onFailure) {
+        this.isLane = isLane;
         this.name = name;
         this.mostLoopsAtOnce = mostLoopsAtOnce;
         this.cores = cores;
         this.onFailure = onFailure;
-        wakeupLimiter = new WakeupLimiter(nap.toNanos() / 1_000);
+        this.wakeupLimiter = wakeupLimiter;
         sockets = new Sockets(this);
     }
 
@@ -92,6 +106,18 @@ public final class Reactor implements AutoCloseable {
         return add(new ThreadLoop(this, true));
     }
 
+    /** A reactor of one thread for more of this one's sockets. It shares this one's hurry, and ends with it. */
+    synchronized Reactor lane(String laneName) {
+        Reactor lane = new Reactor(laneName, 1, 1, wakeupLimiter.another(), true, this::fail);
+        lanes.add(lane);
+        return lane;
+    }
+
+    /** Counting its own sockets. The loops need the other half of the cores. */
+    int mostLanes() {
+        return Math.max(1, cores / 2);
+    }
+
     /** Stops after the running tasks, forgets the rest, and closes the sockets. */
     @Override
     public void close() {
@@ -102,6 +128,7 @@ public final class Reactor implements AutoCloseable {
                 spares.forEach(LockSupport::unpark);
             }
         }
+        lanes.forEach(Reactor::close);
         if (!isOwnThread()) {
             sockets.awaitTermination(5, TimeUnit.SECONDS);
         }
@@ -144,6 +171,11 @@ public final class Reactor implements AutoCloseable {
 
     /** To be called after giving it a task. One of the reactor's own threads wakes nobody, since it will soon get there itself. */
     void notice(TurnTaker taker) {
+        if (isLane && napping) {
+            // All of a lane's writes come from other threads, and would each end its nap. It looks for tasks before it
+            // blocks.
+            return;
+        }
         boolean foreign = !isOwnThread();
         if (taker.state == State.IDLE || (foreign && taker == sockets.turns)) {
             synchronized (this) {

@@ -1,14 +1,15 @@
 package org.rouse.network;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -38,7 +39,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class TlsTransport implements Transport, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TlsTransport.class);
-    private static final AttributeKey<Long> SERIAL = AttributeKey.valueOf("rouse.serial");
     private static final long COORDINATOR_QUEUE_BYTES = 128L << 20;
     private static final long GATEWAY_QUEUE_BYTES = 4L << 20;
     private static final long ALL_GATEWAYS_BYTES = 128L << 20;
@@ -167,22 +167,8 @@ public final class TlsTransport implements Transport, AutoCloseable {
     }
 
     void bind(InetSocketAddress address) throws IOException {
-        Tls listening = Tls.listening(credentials);
         ChannelFuture bound = network.listener()
-                .handler(new Doorkeeper())
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        long serial = channel.attr(SERIAL).get();
-                        accepted.add(channel);
-                        Connection.Owner owner = (identity, open) -> admit(serial, identity, open);
-                        channel.pipeline()
-                                .addLast(
-                                        listening.handler(
-                                                channel, network.handshakes(isFromACoordinatorsMachine(channel))),
-                                        new Connection(TlsTransport.this, serial, owner));
-                    }
-                })
+                .handler(new Doorkeeper(Tls.listening(credentials)))
                 .bind(address)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -294,16 +280,44 @@ public final class TlsTransport implements Transport, AutoCloseable {
 
     /** Numbers connections on the accepting thread, where they are still in the order they were made. */
     private final class Doorkeeper extends ChannelInboundHandlerAdapter {
+        private final Tls tls;
+
+        Doorkeeper(Tls tls) {
+            this.tls = tls;
+        }
+
         @Override
         public void channelRead(ChannelHandlerContext context, Object arrival) {
             Channel channel = (Channel) arrival;
             if (accepted.size() >= MOST_CONNECTIONS) {
                 broken(channel.remoteAddress(), new IOException("there are already " + MOST_CONNECTIONS));
                 channel.unsafe().closeForcibly();
-            } else {
-                channel.attr(SERIAL).set(nextSerial());
-                context.fireChannelRead(channel);
+                return;
             }
+            long serial = nextSerial();
+            channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+            channel.pipeline().addLast(new ChannelInitializer<>() {
+                @Override
+                protected void initChannel(Channel registered) {
+                    accepted.add(channel);
+                    channel.pipeline()
+                            .addLast(
+                                    tls.handler(channel, network.handshakes(isFromACoordinatorsMachine(channel))),
+                                    new Connection(
+                                            TlsTransport.this,
+                                            serial,
+                                            (identity, open) -> admit(serial, identity, open)));
+                }
+            });
+            network.lanes.register(channel);
+        }
+
+        /** With no file descriptor left, accepting fails until one is free. The pause keeps that from taking the thread. */
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            broken(context.channel().localAddress(), cause);
+            ChannelConfig config = context.channel().config().setAutoRead(false);
+            var unused = context.executor().schedule(() -> config.setAutoRead(true), 1, TimeUnit.SECONDS);
         }
     }
 }

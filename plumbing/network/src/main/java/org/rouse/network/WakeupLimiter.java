@@ -23,11 +23,21 @@ final class WakeupLimiter {
     private long nextWakeUs = Long.MIN_VALUE;
     private long streamUs = Long.MIN_VALUE;
     private final AtomicLong wakeByUs = new AtomicLong(Long.MIN_VALUE);
-    private volatile long hurriedUntilUs = Long.MIN_VALUE;
+    private final AtomicLong hurriedUntilUs;
     private volatile long rushUntilUs = Long.MIN_VALUE;
 
     WakeupLimiter(long napUs) {
+        this(napUs, new AtomicLong(Long.MIN_VALUE));
+    }
+
+    private WakeupLimiter(long napUs, AtomicLong hurriedUntilUs) {
         this.napUs = napUs;
+        this.hurriedUntilUs = hurriedUntilUs;
+    }
+
+    /** For another reactor, which is in a hurry whenever this one is. */
+    WakeupLimiter another() {
+        return new WakeupLimiter(napUs, hurriedUntilUs);
     }
 
     /** Whether a reactor that has nothing to do should nap. If not, it may block until it is woken. */
@@ -61,15 +71,15 @@ final class WakeupLimiter {
     }
 
     void hurry(long nowUs) {
-        hurriedUntilUs = nowUs + HURRY_US;
+        hurriedUntilUs.set(nowUs + HURRY_US);
     }
 
     boolean wasBusyLately(long nowUs) {
-        return nowUs - LATELY_US < Math.max(hurriedUntilUs, rushUntilUs);
+        return nowUs - LATELY_US < Math.max(hurriedUntilUs.get(), rushUntilUs);
     }
 
     boolean isHurried(long nowUs) {
-        return nowUs < hurriedUntilUs;
+        return nowUs < hurriedUntilUs.get();
     }
 
     /** Whether more work is about to come, and nobody would notice a wait for it. */

@@ -27,6 +27,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -81,6 +82,39 @@ class TlsTransportTest {
         await(() -> one.renewalsSeen().equals(Map.of(GATEWAY, 2)));
         third.close();
         assertTurnedAway(second);
+    }
+
+    @Test
+    void connectionsBeyondALanesShareGetThreadsOfTheirOwnAndKeepTheirOrder() throws Exception {
+        List<String> names =
+                IntStream.range(0, 7).mapToObj(cell -> "b2/c" + cell + "/gw").toList();
+        Credentials.open(cluster).issueGateways(names.stream().collect(Collectors.toMap(name -> name, List::of)));
+        try (ThreadLoop wide = Reactor.start("wide", 6, ThreadLoop.SHORT_NAP).loop();
+                Network laned = new Network(wide, 2, 2)) {
+            TlsTransport two = laned.coordinator(
+                    NodeCredentials.load(Credentials.coordinatorFolder(cluster, 2)), ANY_PORT, Map.of());
+            two.listen("box", wide, (from, message) -> two.send(from, "box", message));
+            Map<TlsTransport, BlockingQueue<Received>> echoes = new HashMap<>();
+            for (String name : names) {
+                TlsTransport gateway = network.gateway(
+                        NodeCredentials.load(Credentials.gatewayFolder(cluster, name)), Map.of(TWO, two.address()));
+                echoes.put(gateway, inbox(gateway));
+            }
+
+            // One at a time, so that each echo meets its lane napping, blocked or between the two.
+            for (int number = 0; number < 300; number++) {
+                for (TlsTransport gateway : echoes.keySet()) {
+                    gateway.send(TWO, "box", bytes(number));
+                }
+                for (BlockingQueue<Received> echoed : echoes.values()) {
+                    assertThat(echoed.take().number()).isEqualTo(number);
+                }
+            }
+
+            assertThat(laned.lanes.count()).isEqualTo(3);
+        }
+        await(() -> Thread.getAllStackTraces().keySet().stream()
+                .noneMatch(thread -> thread.getName().startsWith("sockets-")));
     }
 
     @Test

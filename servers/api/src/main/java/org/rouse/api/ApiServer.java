@@ -68,7 +68,7 @@ public final class ApiServer implements AutoCloseable {
                     .setKeyCertOptions(KeyCertOptions.wrap(credentials.keyManagers()));
         }
         Routes routes = new Routes(coordinator, limits, credentials.folder().resolve(SignInSettings.FILE));
-        int threads = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 4));
+        int threads = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
         ConnectionLimit connections = new ConnectionLimit(limits.connections());
         Vertx vertx = Vertx.builder()
                 .withTransport(connections)
@@ -126,6 +126,8 @@ public final class ApiServer implements AutoCloseable {
                 .setAcceptBacklog(BACKLOG)
                 .setIdleTimeout(IDLE_S)
                 .setHttp2ClearTextEnabled(false)
+                .setPerFrameWebSocketCompressionSupported(false)
+                .setPerMessageWebSocketCompressionSupported(false)
                 .setMaxInitialLineLength(REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(HEADER_BYTES);
     }

@@ -1,6 +1,7 @@
 package org.rouse.shard;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -15,6 +16,7 @@ import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.KeyAnswer;
 import org.rouse.platform.Loop;
 import org.rouse.replication.MachineImage;
+import org.rouse.shard.clients.EncodedDecision;
 import org.rouse.shard.clients.RecentDecisions;
 import org.rouse.shard.leading.StaleVotes;
 import org.rouse.shard.proto.Decided;
@@ -46,6 +48,9 @@ final class CommittedState implements ShardState.Listener {
     private long wallUs;
     private final SteadyClock clock;
     private @Nullable FactRecorder recorder;
+    /** Of the entry that is being applied. */
+    private @Nullable LoggedDecisions decisions;
+
     private final UnreportedVotes unreported = new UnreportedVotes();
 
     CommittedState(String building, Loop loop, ShardHost host) {
@@ -103,7 +108,8 @@ final class CommittedState implements ShardState.Listener {
         return entry.toByteArray();
     }
 
-    void apply(LogEntry entry) {
+    void apply(LogEntry entry, byte[] encoded) {
+        decisions = new LoggedDecisions(entry, encoded);
         reach(entry.getFormat(), entry.getSteadyUs(), entry.getWallUs());
         if (recorder != null) {
             recorder.beginEntry(steadyUs, wallUs, version, state);
@@ -134,6 +140,7 @@ final class CommittedState implements ShardState.Listener {
         host.heapLimits().followed().use(building, state.copies().heapBytes());
         host.heapLimits().answers().use(building, keys.heapBytes());
         indexer.poll();
+        decisions = null;
     }
 
     private void applyOnRecord(Fact fact, int format) {
@@ -177,10 +184,11 @@ final class CommittedState implements ShardState.Listener {
 
     @Override
     public void decided(Decided decided) {
+        byte[] decision = requireNonNull(decisions).bytesOf(decided.getDecision());
         if (decided.getDecision().hasKey()) {
-            keys.add(decided, steadyUs);
+            keys.add(decided, decision, steadyUs);
         }
-        recent.add(decided.getDecision());
+        recent.add(new EncodedDecision(decided.getDecision(), decision));
         host.decided(decided.getDecision());
         if (recorder != null) {
             recorder.decided(decided, state);

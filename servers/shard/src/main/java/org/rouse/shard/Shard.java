@@ -248,7 +248,7 @@ public final class Shard implements Replica.Machine {
         LogEntry own = proposed.poll();
         appliedTerm = term;
         boundTheClock();
-        committedState.apply(own != null ? own : CommittedState.parse(LogEntry.parser(), entry));
+        committedState.apply(own != null ? own : CommittedState.parse(LogEntry.parser(), entry), entry);
         host.applied(building, index, entry, committedState::contents);
         if (replica != null) {
             noteArrival(replica, replica.receivedByUs(index, term), replica.isUnderWay(term));

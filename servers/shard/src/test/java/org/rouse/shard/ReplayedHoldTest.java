@@ -57,13 +57,19 @@ class ReplayedHoldTest {
         CommittedState committedState = replay(format);
         long endsUs = endsUs(committedState);
 
-        committedState.apply(LogEntry.newBuilder()
-                .setFormat(format)
-                .addFacts(
-                        Fact.newBuilder().setTookOver(committedState.clock().takeOver(committedState.clusterVersion())))
-                .build());
+        apply(
+                committedState,
+                LogEntry.newBuilder()
+                        .setFormat(format)
+                        .addFacts(Fact.newBuilder()
+                                .setTookOver(committedState.clock().takeOver(committedState.clusterVersion())))
+                        .build());
 
         assertThat(endsUs(committedState)).as("the end after the take-over").isEqualTo(endsUs);
+    }
+
+    private static void apply(CommittedState committedState, LogEntry entry) {
+        committedState.apply(entry, entry.toByteArray());
     }
 
     private static long endsUs(int format, Fact... later) {
@@ -94,14 +100,17 @@ class ReplayedHoldTest {
         TestCampus host = new TestCampus();
         CommittedState committedState = new CommittedState("a", host.clock, host);
 
-        committedState.apply(LogEntry.newBuilder()
-                .setFormat(format)
-                .setWallUs(host.clock.wallUs() - 24 * 60 * MINUTE_US)
-                .addFacts(Fact.newBuilder().setInstalled(plan))
-                .addFacts(Fact.newBuilder()
-                        .setDecided(Decided.newBuilder().setDecision(held).setSteadyUs(5 * MINUTE_US)))
-                .addAllFacts(List.of(later))
-                .build());
+        apply(
+                committedState,
+                LogEntry.newBuilder()
+                        .setFormat(format)
+                        .setWallUs(host.clock.wallUs() - 24 * 60 * MINUTE_US)
+                        .addFacts(Fact.newBuilder().setInstalled(plan))
+                        .addFacts(Fact.newBuilder()
+                                .setDecided(
+                                        Decided.newBuilder().setDecision(held).setSteadyUs(5 * MINUTE_US)))
+                        .addAllFacts(List.of(later))
+                        .build());
         return committedState;
     }
 }

@@ -29,7 +29,7 @@ class RisingVersionTest {
                 0,
                 new ShardState(),
                 campus.heapLimits(),
-                (entry, hurried) -> follower.apply(entry),
+                (entry, hurried) -> follower.apply(entry, entry.toByteArray()),
                 version::get,
                 bag -> {},
                 txn -> {});

@@ -25,7 +25,12 @@ public final class Owners {
 
     /** A client's lines, with an owner on each {@code hold} and {@code release}. It may release anybody's by name. */
     public static List<Line> ofClient(List<Line> lines, String client) {
-        return lines.stream().map(line -> ofClient(line, client)).toList();
+        for (Line any : lines) {
+            if (any instanceof Line.Put put && put.claims()) {
+                return lines.stream().map(line -> ofClient(line, client)).toList();
+            }
+        }
+        return lines;
     }
 
     /** The rule as it was written before holds had owners. */

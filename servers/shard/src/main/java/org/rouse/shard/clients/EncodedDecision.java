@@ -19,7 +19,11 @@ public final class EncodedDecision {
     private final boolean isCommit;
 
     EncodedDecision(Decision decision) {
-        bytes = decision.toByteArray();
+        this(decision, decision.toByteArray());
+    }
+
+    public EncodedDecision(Decision decision, byte[] bytes) {
+        this.bytes = bytes;
         proposedUs = decision.getProposedUs();
         counter = decision.getTxn().getCounter();
         ruleHash = decision.getRule().hashCode();

@@ -38,10 +38,10 @@ public final class RecentDecisions {
         this.loop = loop;
     }
 
-    public synchronized void add(Decision decision) {
+    public synchronized void add(EncodedDecision decision) {
         cursor++;
-        recent.add(new EncodedDecision(decision));
-        keptBytes += decision.getSerializedSize();
+        recent.add(decision);
+        keptBytes += decision.sizeBytes();
     }
 
     /** Called before an entry, so that all of the last one's decisions could be read. */

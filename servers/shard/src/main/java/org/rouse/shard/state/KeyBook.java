@@ -151,12 +151,13 @@ public final class KeyBook {
                 .iterator();
     }
 
-    public synchronized void add(Decided decided, long steadyUs) {
-        Decided answer = Decided.newBuilder()
-                .setDecision(decided.getDecision())
-                .setLinesHash(decided.getLinesHash())
-                .build();
-        append(new KeyRecord(steadyUs, Hashes.of(decided.getDecision().getKey()), answer.toByteString()));
+    public void add(Decided decided, long steadyUs) {
+        add(decided, decided.getDecision().toByteArray(), steadyUs);
+    }
+
+    /** The same, for one who has the decision's bytes. */
+    public synchronized void add(Decided decided, byte[] decision, long steadyUs) {
+        append(KeyRecord.of(steadyUs, Hashes.of(decided.getDecision().getKey()), decision, decided.getLinesHash()));
     }
 
     public synchronized void forgetOld(long steadyUs) {
