@@ -18,7 +18,7 @@ import org.rouse.network.TurnTaker.State;
 /**
  * Runs a node's loops and sockets on as few threads as keep up. Usually one thread reads a message, runs all that follows from it and
  * writes the answers, so nothing is handed over and the code stays in one core's caches. It calls another when work has waited, and that one
- * parks again when none is left.
+ * parks again when none is left. A loop that is busy keeps its thread.
  *
  * <p>A thread in a long task can call nobody, so a watchdog does it instead. One thread beyond the limit is kept for the sockets and the
  * prompt loops, so a node stays in touch however many loops are held up. Every method may be called from any thread.
@@ -196,6 +196,11 @@ public final class Reactor implements AutoCloseable {
         collect(nowUs);
         nudgeListener();
         return ready.isEmpty() || called > 0 || callToAFreeCore();
+    }
+
+    /** For a loop that would keep its thread: whether another is there for all else. */
+    synchronized boolean sparesThisThread(long nowUs) {
+        return !closed && letsGoOn(nowUs) && (listener != null || awake() > 1);
     }
 
     private synchronized ThreadLoop add(ThreadLoop loop) {

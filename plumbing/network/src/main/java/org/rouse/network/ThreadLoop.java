@@ -6,6 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
     /** How far apart the entries of one beat reach a busy node from the others. */
     private static final long COMPANY_US = 500;
 
+    /** How long a kept thread waits before it looks whether others need it. */
+    private static final long LONGEST_STAY_US = 1_000;
+
     private static final long ROUND_US = 50_000;
     private static final int TASKS_BETWEEN_TIMER_CHECKS = 64;
     private static final long LONGEST_DELAY_US = TimeUnit.DAYS.toMicros(36_500);
@@ -39,6 +43,10 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
     private final boolean prompt;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final TimerHeap timers = new TimerHeap();
+    private final DutyMeter duty = new DutyMeter();
+    /** The thread that the loop has kept, while that waits for a task. */
+    private volatile @Nullable Thread waiter;
+
     private boolean inPass;
     /** All the tasks of the pass had been queued by then. */
     private long passBeganUs;
@@ -92,6 +100,11 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
     public void execute(Runnable task) {
         if (!reactor.isClosed()) {
             tasks.add(task);
+            Thread waiting = waiter;
+            if (waiting != null) {
+                waiter = null;
+                LockSupport.unpark(waiting);
+            }
             reactor.notice(this);
         }
     }
@@ -173,11 +186,33 @@ public final class ThreadLoop extends TurnTaker implements Loop, AutoCloseable {
     @Override
     void turn() {
         runner = Thread.currentThread();
-        pass();
-        if (!inPass) {
+        long beganUs;
+        do {
+            beganUs = nowUs();
             pass();
-        }
+            if (!inPass) {
+                pass();
+            }
+        } while (reactor.isShared() && keepsItsThread(beganUs));
         runner = reactor.isShared() ? null : runner;
+    }
+
+    /**
+     * A busy loop would otherwise go to another thread after each turn, and find that core's caches cold. So it keeps its thread, and waits
+     * on it for more, as long as the rest of the reactor has another.
+     */
+    private boolean keepsItsThread(long beganUs) {
+        long nowUs = nowUs();
+        if (!duty.isBusyAfter(beganUs, nowUs) || inPass || prompt || !reactor.sparesThisThread(nowUs)) {
+            return false;
+        }
+        waiter = Thread.currentThread();
+        // Looked at after the waiter is set, or a task added in between would wake nobody.
+        if (tasks.isEmpty()) {
+            LockSupport.parkNanos(Math.min(timers.nextDueUs() - nowUs, LONGEST_STAY_US) * 1_000);
+        }
+        waiter = null;
+        return true;
     }
 
     private void onLoop(Runnable task) {

@@ -11,6 +11,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,39 @@ class ReactorTest {
         reactor.promptLoop().after(50_000, () -> reactor.sockets.execute(() -> served.complete(true)));
 
         assertThat(served.get(30, SECONDS)).isTrue();
+    }
+
+    @Test
+    void busyLoopsKeepTheirThreadsFromNobody() throws Exception {
+        AtomicInteger rounds = new AtomicInteger();
+        List<ThreadLoop> busy = Stream.generate(reactor::loop).limit(4).toList();
+        class Toil {
+            void on(ThreadLoop loop) {
+                LockSupport.parkNanos(600_000);
+                rounds.incrementAndGet();
+                loop.after(200, () -> on(loop));
+            }
+        }
+        busy.forEach(loop -> loop.execute(() -> new Toil().on(loop)));
+        ThreadLoop quiet = reactor.loop();
+        Semaphore ran = new Semaphore(0);
+
+        while (rounds.get() < 3_000) {
+            for (ThreadLoop loop : busy) {
+                reactor.sockets.execute(() -> loop.execute(() -> quiet.after(100, ran::release)));
+            }
+            assertThat(ran.tryAcquire(busy.size(), 30, SECONDS)).isTrue();
+        }
+    }
+
+    @Test
+    void aLoopIsBusyByItsLastWholeWindow() {
+        DutyMeter duty = new DutyMeter();
+
+        assertThat(duty.isBusyAfter(0, 50_000)).isFalse();
+        assertThat(duty.isBusyAfter(99_000, 100_000)).isTrue();
+        assertThat(duty.isBusyAfter(150_000, 151_000)).isTrue();
+        assertThat(duty.isBusyAfter(199_000, 200_000)).isFalse();
     }
 
     @Test

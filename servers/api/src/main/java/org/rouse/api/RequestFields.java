@@ -182,8 +182,10 @@ final class RequestFields {
             throw Rejection.invalid(name + " must be a string");
         }
         String text = value.textValue();
-        if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
-            throw Rejection.invalid(name + " holds half of a surrogate pair, which is not text");
+        for (int at = 0; at < text.length(); at += Character.charCount(text.codePointAt(at))) {
+            if (Character.getType(text.codePointAt(at)) == Character.SURROGATE) {
+                throw Rejection.invalid(name + " holds half of a surrogate pair, which is not text");
+            }
         }
         return text;
     }

@@ -29,6 +29,7 @@ public final class Proposals {
     private static final long LONGEST_SILENCE_US = 1_000_000;
     private static final long LONGEST_REST_US = 90_000_000;
     private static final long NEVER = Long.MAX_VALUE;
+    private static final int FACTS_OF_A_CROWD = 32;
     private static final int MOST_UNCOMMITTED_FACTS = 20_000;
 
     /** Transactions of more than this are limited by their bytes too. */
@@ -66,6 +67,7 @@ public final class Proposals {
         final List<Runnable> waiting = new ArrayList<>();
         long bulkBytes;
         long foreignBulkBytes;
+        boolean isCrowded;
         long periodUs = NEVER;
         /** A busy leader proposes it later than this. */
         long dueUs = NEVER;
@@ -142,6 +144,13 @@ public final class Proposals {
     public void hurry() {
         if (open.periodUs != NEVER) {
             proposeWithin(0);
+        }
+        // A timer passes the loop's queue, so the log works on this entry while the leader goes on with the rest of a
+        // crowd.
+        Batch batch = open;
+        if (batch.periodUs == 0 && batch.entry.getFactsCount() >= FACTS_OF_A_CROWD && !batch.isCrowded) {
+            batch.isCrowded = true;
+            batch.timer = context.agenda().punctually(0, () -> propose(batch));
         }
     }
 
