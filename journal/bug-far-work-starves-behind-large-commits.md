@@ -14,4 +14,4 @@ A first try let in a branch that outranked the queue. That still starved one in 
 **Tests.** `SafetyFirstTest.longTransactionsDoNotShutOutOneFromAnotherBuilding`, which failed before.
 
 **Untraced.** With ten clusters on four cores, a transaction from afar still aborted once, just after the building's leader had changed: "the shard of b does not answer" for 6 s, while 333 large ones committed there.
-A run before this fix had the same words. A home may be taking a slow log for silence. The trial on real processes is not among the checks until that is understood.
+A run before this fix had the same words. A home [took a late answer for silence](bug-far-work-is-unanswered.md).

@@ -19,6 +19,9 @@ import org.rouse.shard.proto.PeerMessage;
 public final class ShardSender {
     private static final long SEEK_EVERY_US = 50_000;
 
+    /** A home holds its own tuples while it waits, so a leader that is later than this gets no more patience for it. */
+    private static final long LONGEST_TRIP_US = 1_000_000;
+
     private final LeaderContext context;
     private final Transport transport;
     private final Function<String, List<String>> members;
@@ -37,6 +40,11 @@ public final class ShardSender {
         long sent;
         long received;
         boolean suspect;
+
+        /** Its last batch's time of arrival less its time of sending. With its own such lag that makes a round trip. */
+        long lagUs;
+
+        long tripUs;
 
         long nextSeekUs = Long.MIN_VALUE;
     }
@@ -60,9 +68,9 @@ public final class ShardSender {
         return !members.apply(building).isEmpty();
     }
 
-    /** How long the network may take over a message to the shard and its answer, as lately measured. */
+    /** How long a message to the shard and its answer may take, as lately measured: on the network, or with both leaders' queues. */
     public long answerUs(String building) {
-        long worstUs = 0;
+        long worstUs = Math.min(peer(building).tripUs, LONGEST_TRIP_US);
         for (String node : members.apply(building)) {
             worstUs = Math.max(worstUs, transport.delays(node).answerUs());
         }
@@ -109,6 +117,8 @@ public final class ShardSender {
             boolean knowsThisLeader = batch.hasLeastLagUs() && batch.getLagTerm() == context.term();
             peer.clock.heard(
                     batch.getSentSteadyUs(), context.steadyUs(), knowsThisLeader ? batch.getLeastLagUs() : null);
+            peer.lagUs = context.steadyUs() - batch.getSentSteadyUs();
+            peer.tripUs = knowsThisLeader && batch.hasLastLagUs() ? peer.lagUs + batch.getLastLagUs() : 0;
         }
         context.rankClock().heard(batch.getRankClockUs());
         peer.received = batch.getNumber();
@@ -169,7 +179,7 @@ public final class ShardSender {
                 .setRankClockUs(context.rankClock().nowUs());
         Long lagUs = peer.clock.leastLagUs(context.steadyUs());
         if (lagUs != null) {
-            next.setLeastLagUs(lagUs).setLagTerm(peer.term);
+            next.setLeastLagUs(lagUs).setLagTerm(peer.term).setLastLagUs(peer.lagUs);
         }
         if (cut != null) {
             next.setCut(cut);
