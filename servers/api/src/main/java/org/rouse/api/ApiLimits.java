@@ -24,6 +24,9 @@ public record ApiLimits(
     static final int WAITING_BODY_BYTES = 32 << 20;
 
     static final int FREE_BODY_BYTES = 1 << 10;
+    /** What long headers that are still arriving may take together. */
+    static final int UNFINISHED_HEAD_BYTES = 8 << 20;
+
     static final int SITE_BYTES = 60 << 20;
     /** Names and values in one body: enough for a site of 100,000 files. Each takes far more heap than text. */
     static final int JSON_TOKENS = 200_100;

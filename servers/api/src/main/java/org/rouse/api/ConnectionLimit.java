@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ final class ConnectionLimit implements Transport {
 
     private final Set<Channel> claimed = new HashSet<>();
     private final AtomicInteger open = new AtomicInteger();
+    private final AtomicLong headRoomBytes = new AtomicLong(ApiLimits.UNFINISHED_HEAD_BYTES);
 
     ConnectionLimit(int most) {
         this.most = most;
@@ -45,15 +47,17 @@ final class ConnectionLimit implements Transport {
     /** Passes a request on, unless it has come on a spare connection and is not worthy of one. That connection is closed. */
     void admit(RoutingContext routing, Predicate<HttpServerRequest> isWorthy) {
         Channel connection = ((ConnectionBase) routing.request().connection()).channel();
-        if (!connection.hasAttr(SPARE)) {
-            routing.next();
-        } else if (isWorthy.test(routing.request()) && claim(connection)) {
+        boolean isSpare = connection.hasAttr(SPARE);
+        if (isSpare && !(isWorthy.test(routing.request()) && claim(connection))) {
+            var unused = connection.close();
+            return;
+        }
+        HeadMeter meter = connection.pipeline().get(HeadMeter.class);
+        if ((meter != null && meter.finish(routing.request())) || isSpare) {
             routing.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
             routing.addBodyEndHandler(sent -> routing.request().connection().close());
-            routing.next();
-        } else {
-            var unused = connection.close();
         }
+        routing.next();
     }
 
     private boolean claim(Channel connection) {
@@ -123,6 +127,7 @@ final class ConnectionLimit implements Transport {
                 connection.unsafe().closeForcibly();
                 return;
             }
+            connection.pipeline().addFirst(new HeadMeter(headRoomBytes));
             listener.fireChannelRead(connection);
         }
     }
