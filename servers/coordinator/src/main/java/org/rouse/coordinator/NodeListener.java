@@ -48,6 +48,11 @@ public interface NodeListener {
     /** See {@link ShardHost#shownApplied}. */
     default void shownApplied(TxnId txn, String device) {}
 
+    /** See {@link ShardHost#withholdsReports}. */
+    default boolean withholdsReports() {
+        return false;
+    }
+
     /** See {@link ShardHost#contained}. Only a node in service goes on, so that no test passes over such an error. */
     default void contained(String group, Throwable error) {
         throw new IllegalStateException("the leader of " + group + " met an internal error: " + error, error);

@@ -167,6 +167,11 @@ final class NodeShardHost implements ShardHost {
     }
 
     @Override
+    public boolean withholdsReports() {
+        return listener.withholdsReports();
+    }
+
+    @Override
     public void shownApplied(TxnId txn, String device) {
         listener.shownApplied(txn, device);
     }

@@ -56,6 +56,11 @@ public interface ShardHost {
     /** Asks the catalog once, and runs the task, on any thread, if the edit is over and has left the building its plan. Any thread may call. */
     default void ifEditIsLost(long edit, BuildingPlan installed, Runnable task) {}
 
+    /** Whether leaders are to keep devices' reports waiting, as if they had no time. Only a simulation says so. Any thread may ask. */
+    default boolean withholdsReports() {
+        return false;
+    }
+
     default Release release() {
         return Release.CURRENT;
     }

@@ -81,7 +81,7 @@ public final class SimulatedCampus implements Cluster {
     private final CompletableFuture<Long> zeroWallUs = new CompletableFuture<>();
     private BiFunction<String, Loop, Session.Wired> equipment = (gateway, loop) -> Session.Wired.NONE;
     private Tuning tuning = Tuning.DEFAULT;
-    private boolean withholdsCredits;
+    private boolean withholdsReports;
     private BiConsumer<String, String> onFatal = (node, why) -> {
         throw new IllegalStateException(node + " stopped itself: " + why);
     };
@@ -156,7 +156,8 @@ public final class SimulatedCampus implements Cluster {
                                     decisions.accept(decision);
                                 },
                                 why -> clock.execute(() -> stopItself(name, process, why)))
-                        .comparedIn(replicas);
+                        .comparedIn(replicas)
+                        .withholdingReportsWhile(() -> withholdsReports);
             }));
         }
     }
@@ -178,13 +179,7 @@ public final class SimulatedCampus implements Cluster {
         List<String> names = List.copyOf(coordinators.keySet());
         served.forEach((name, itsCells) -> gateways.put(
                 name, new GatewayMachine(name, clock, network, itsCells, this::secret, (loop, transport) -> {
-                    Gateway gateway = new Gateway(
-                            loop,
-                            new CreditBlock(transport, () -> withholdsCredits),
-                            random.split(),
-                            names,
-                            protocol,
-                            tuning);
+                    Gateway gateway = new Gateway(loop, transport, random.split(), names, protocol, tuning);
                     gateway.host(equipment.apply(name, loop));
                     return gateway;
                 })));
@@ -249,10 +244,10 @@ public final class SimulatedCampus implements Cluster {
         machine(node).setCores(begins ? cores : Double.POSITIVE_INFINITY);
     }
 
-    /** Makes every leader seem to its gateways to have no credit to give, however little work there is. The record shows them as slow. */
-    public void withholdCredits(boolean begins) {
+    /** Makes every leader keep reports waiting, however little work there is. The record shows them as slow. */
+    public void withholdReports(boolean begins) {
         note(FaultLine.Target.COORDINATOR, "coordinators", "slow", begins);
-        withholdsCredits = begins;
+        withholdsReports = begins;
     }
 
     /** The processor time that the node has been charged since it last started. */

@@ -115,9 +115,8 @@ public final class Session {
     private final List<GatewayItem> outgoing = new ArrayList<>();
     private final ItemBatcher itemBatcher = new ItemBatcher();
     private final Echo echo = new Echo();
-    private final CreditGate creditGate;
+    private final SlowBeat slowBeat = new SlowBeat();
     private LeaderClock leaderClock = new LeaderClock(0, 0);
-    private boolean spendsCredits;
     private boolean flushing;
     private long flushingSinceUs;
     private List<String> members = List.of();
@@ -150,18 +149,6 @@ public final class Session {
         this.cell = cell;
         this.loop = loop;
         this.transport = transport;
-        creditGate = new CreditGate(loop, new CreditGate.Shard() {
-            @Override
-            public void send(GatewayItem item) {
-                gather(item);
-            }
-
-            @Override
-            public void spendCredits() {
-                spendsCredits = true;
-                flushSoon();
-            }
-        });
     }
 
     public String building() {
@@ -209,20 +196,7 @@ public final class Session {
      * the session is closed.
      */
     public void send(GatewayItem item) {
-        if (id == 0) {
-            return;
-        }
-        // The shard takes any word of a device for a sign that it has all of its samples so far.
-        if (item.hasSample()
-                && creditGate.needsCredits()
-                && outgoing.stream().anyMatch(earlier -> earlier.getDevice() == item.getDevice())) {
-            flushSoon();
-        }
-        creditGate.take(item);
-    }
-
-    private void gather(GatewayItem item) {
-        if (id == 0) {
+        if (id == 0 || slowBeat.isRepeat(item, loop.nowUs())) {
             return;
         }
         // The leader ages all of a batch from its first item on, which would date a later sample too early.
@@ -230,9 +204,10 @@ public final class Session {
             flush();
             flushingSinceUs = loop.nowUs();
         }
+        boolean isGathered = slowBeat.gathers(item, outgoing.size(), loop.nowUs());
         outgoing.add(item);
         wake();
-        if (!itemBatcher.canWait(item) && !creditGate.isIncidental(item)) {
+        if (!isGathered && !itemBatcher.canWait(item) && !slowBeat.isIncidental(item)) {
             flushSoon();
         }
         if (outgoing.size() == MAX_ITEMS_A_BATCH) {
@@ -308,9 +283,9 @@ public final class Session {
         leaderClock = new LeaderClock(roster.getStampUs(), loop.nowUs());
         batchesSent = 0;
         batchesReceived = 0;
-        outgoing.clear();
+        clearOutgoing();
         itemBatcher.clear();
-        creditGate.reset(roster);
+        slowBeat.reset(roster);
         highestFloor =
                 roster.getMembersList().stream().mapToLong(Member::getFloor).reduce(0, Math::max);
         marks.raise(cell.name(), building, roster.getEpoch(), term, highestFloor);
@@ -328,7 +303,7 @@ public final class Session {
         if (batch.getBatch() == ++batchesReceived) {
             batch.getItemsList().forEach(itemBatcher::note);
             batch.getItemsList().forEach(this::raiseMarks);
-            creditGate.hear(batch);
+            slowBeat.hear(batch);
             slowBeatUs = Math.min(batch.getBeatMs() * 1_000L, GIVE_UP_AFTER_US);
             if (slowBeatUs > 0) {
                 transport.bePatient(from, SLOW_BEATS_EXCUSED * slowBeatUs);
@@ -374,7 +349,7 @@ public final class Session {
     /** Asks for a new Roster. */
     public void reopen() {
         id = 0;
-        outgoing.clear();
+        clearOutgoing();
         sendTo(leader == null ? members : List.of(leader));
     }
 
@@ -425,7 +400,7 @@ public final class Session {
                 soughtUs = nowUs;
                 sendTo(members);
             }
-        } else if (hasRested || creditGate.hasNews() || isBatchDue(nowUs)) {
+        } else if (hasRested || slowBeat.isDue(nowUs + TICK_US / 2) || isBatchDue(nowUs)) {
             sendTo(List.of(leader));
         }
     }
@@ -444,8 +419,13 @@ public final class Session {
         }
     }
 
+    private void clearOutgoing() {
+        outgoing.clear();
+        slowBeat.clear();
+    }
+
     private void flush() {
-        if (!outgoing.isEmpty() || spendsCredits) {
+        if (!outgoing.isEmpty()) {
             sendTo(leader == null ? members : List.of(leader));
         }
     }
@@ -470,12 +450,12 @@ public final class Session {
             message.setTimes(echo.addTo(cell.times(), loop.nowUs()));
         }
         if (id != 0) {
+            long datedUs = flushing ? flushingSinceUs : loop.nowUs();
+            slowBeat.age(outgoing, datedUs);
             message.setSession(id).setBatch(++batchesSent).addAllItems(outgoing);
-            creditGate.describe(message.setSpendsCredits(spendsCredits));
-            message.setLeaderUs(leaderClock.atLeastUs(flushing ? flushingSinceUs : loop.nowUs()));
+            message.setLeaderUs(leaderClock.atLeastUs(datedUs));
         }
-        outgoing.clear();
-        spendsCredits = false;
+        clearOutgoing();
         sentUs = loop.nowUs();
         byte[] bytes = message.build().toByteArray();
         nodes.forEach(node -> transport.send(node, mailbox, bytes));

@@ -1,5 +1,7 @@
 package org.rouse.shard.cells;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -51,17 +53,17 @@ final class CellSession {
     private final RandomGenerator random;
     final GatewayChooser serving;
     final CellRest rest;
-    private final Intake intake;
     private final Map<String, GatewayQuota> quotaByGateway = new HashMap<>();
     final CellMonitor monitor;
     final CellVersions versions = new CellVersions();
     private final Map<Integer, DeviceSpec> devices = new LinkedHashMap<>();
     private final Map<Integer, RadioPath> paths = new HashMap<>();
-    private final Link main = new Link();
-    private final Link wire = new Link();
+    private final Link main;
+    private final Link wire;
+    private Cells.@Nullable Listener reader;
     private CellSpec spec;
     private Roster lanes = Roster.getDefaultInstance();
-    private Set<Integer> urgent = Set.of();
+    private @Nullable ReportLanes allLanes;
     private List<DeviceSpec> wired = List.of();
     long sentByUs;
     private long heardUs;
@@ -72,7 +74,7 @@ final class CellSession {
     /** Whether the wired equipment is left to the cell's own gateway, so that the backup's word of it does not count. */
     private boolean wireIsApart;
 
-    private final class Link implements Intake.Source {
+    private final class Link {
         final List<ShardItem> outbox = new ArrayList<>();
 
         @Nullable
@@ -82,21 +84,13 @@ final class CellSession {
         @Nullable
         Session sending;
 
-        /** Of the lane whose turn is next. */
-        int reportsWaiting;
+        final ReportGate gate = new ReportGate(context, () -> requireNonNull(allLanes), CellSession.this::read);
 
-        int credits;
         boolean hasNews;
 
-        @Override
-        public int reportsWaiting() {
-            return reportsWaiting;
-        }
-
-        @Override
-        public void grant(int more) {
-            credits += more;
-            sendNews(this);
+        void close() {
+            gate.close();
+            session = null;
         }
     }
 
@@ -128,12 +122,13 @@ final class CellSession {
         }
     }
 
-    CellSession(LeaderContext context, Transport transport, RandomGenerator random, Intake intake, CellSpec spec) {
-        this.intake = intake;
+    CellSession(LeaderContext context, Transport transport, RandomGenerator random, CellSpec spec) {
         this.random = random;
         this.context = context;
         this.transport = transport;
         this.spec = spec;
+        main = new Link();
+        wire = new Link();
         rest = new CellRest(context);
         this.serving = new GatewayChooser(context, transport, rest);
         monitor = new CellMonitor(context, spec.getGateway(), UNSERVED_AFTER_US);
@@ -141,10 +136,10 @@ final class CellSession {
 
     void install(CellSpec newSpec, List<DeviceSpec> members, ReportLanes allLanes) {
         serving.follow(newSpec);
+        this.allLanes = allLanes;
         Roster newLanes = allLanes.of(members);
         if (!newSpec.equals(spec) || !members.equals(devices()) || !newLanes.equals(lanes)) {
             lanes = newLanes;
-            urgent = Set.copyOf(lanes.getUrgentList());
             spec = newSpec;
             devices.clear();
             members.forEach(device -> devices.put(device.getAddress(), device));
@@ -153,16 +148,6 @@ final class CellSession {
             wired = members.stream().filter(WiredSpecs::isWired).toList();
             reopen();
         }
-    }
-
-    /** Whether the batch tells of a device of a {@code safety} rule. */
-    boolean isUrgent(FromGateway message) {
-        for (GatewayItem item : message.getItemsList()) {
-            if (urgent.contains(item.getDevice())) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Null between sessions. */
@@ -183,8 +168,8 @@ final class CellSession {
     }
 
     void reopen() {
-        main.session = null;
-        wire.session = null;
+        main.close();
+        wire.close();
     }
 
     List<DeviceSpec> devices() {
@@ -378,19 +363,12 @@ final class CellSession {
             } else if (device != null && (!item.hasSample() || ration.allowsSample(nowUs))) {
                 GatewayItem meant = isForThisLeader(link.sending, message) ? item : withoutVerdict(item);
                 if (meant != null) {
-                    listener.heard(
+                    link.gate.take(
                             device, TransitTime.withDoubt(transitTime.aged(meant), unsureMs, context.clusterVersion()));
                 }
             }
         }
-        if (isForThisLeader(link.sending, message)) {
-            boolean hasUnyielding = message.getReportsWaiting() > 0;
-            link.reportsWaiting = hasUnyielding ? message.getReportsWaiting() : message.getYieldingReportsWaiting();
-            if (message.getBatch() == 1 && link.reportsWaiting > 0) {
-                intake.limit(nowUs);
-            }
-            intake.heard(link, hasUnyielding, message.getSpendsCredits());
-        }
+        link.gate.look();
         if (current == link.sending && !current.awaitingClock.isEmpty() && current.hasClock()) {
             current.awaitingClock.forEach(item -> send(link, item));
             current.awaitingClock.clear();
@@ -402,15 +380,14 @@ final class CellSession {
         }
     }
 
-    /** Reports have begun or ceased to need credits. */
+    /** The leader has begun or ceased to be short of processor time. */
     void tellOfIntake() {
         sendNews(main);
         sendNews(wire);
     }
 
-    /** A paused shard logs nothing, and judges its rules by each reading that it hears. */
-    static boolean takesSummaries(LeaderContext context) {
-        return !context.isPaused();
+    private void read(DeviceSpec device, GatewayItem item) {
+        requireNonNull(reader).heard(device, item);
     }
 
     private void sendNews(Link link) {
@@ -492,7 +469,9 @@ final class CellSession {
     }
 
     private void open(Link link, Session opened, List<DeviceSpec> members, Cells.Listener listener) {
+        link.close();
         link.session = opened;
+        reader = listener;
         Roster.Builder roster =
                 lanes.toBuilder().setSession(opened.id).setBoot(opened.boot).setEpoch(opened.epoch);
         members.forEach(device -> roster.addMembers(listener.member(device)));
@@ -517,7 +496,7 @@ final class CellSession {
         to.sentUs = context.steadyUs();
         boolean isCalm = to == main.session
                 && to.received > 0
-                && !intake.isLimited()
+                && !context.intake().isLimited()
                 && !wireIsApart
                 && !serving.isUneasy()
                 && monitor.strain() == 0
@@ -527,11 +506,8 @@ final class CellSession {
                 .setBatch(++to.sent)
                 .setStampUs(to.sentUs)
                 .addAllItems(link.outbox);
-        if (intake.isLimited()) {
-            batch.setCredits(link.credits).setTakesSummaries(takesSummaries(context));
-        }
-        if (intake.isLimited() || monitor.strain() > 0) {
-            batch.setBeatMs(rest.slowBeatMs());
+        if (context.intake().isLimited() || monitor.strain() > 0) {
+            batch.setBeatMs(rest.slowBeatMs()).setGatheringMs(context.intake().gatheringMs());
         } else {
             rest.usualBeat();
         }
@@ -540,7 +516,6 @@ final class CellSession {
                 ToGateway.newBuilder()
                         .setRestMs(rest.allowMs(isCalm, !spec.getBackup().isEmpty()))
                         .setBatch(batch));
-        link.credits = 0;
         link.hasNews = false;
         link.outbox.clear();
     }

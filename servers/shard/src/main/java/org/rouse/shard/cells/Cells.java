@@ -21,6 +21,7 @@ import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.ShardStatus;
 import org.rouse.platform.Loop;
 import org.rouse.platform.Transport;
+import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,9 +35,6 @@ public final class Cells {
     private static final long WARNS_EVERY_US = 60_000_000;
 
     private final LeaderContext context;
-    private final Intake intake = new Intake(this::followIntake);
-    private final TurnWatch turns;
-    private final UnreadBatches unread;
     private final Transport transport;
     private final RandomGenerator random;
     private final DevicesAhead devicesAhead = new DevicesAhead();
@@ -47,7 +45,6 @@ public final class Cells {
     private Loop.Timer watch = () -> {};
     private long watchDueUs = UNWATCHED_US;
     private @Nullable ReportLanes lanes;
-    private boolean granting;
     private long warnedUs = Long.MIN_VALUE / 2;
 
     /** The shard's side of the talk with devices. */
@@ -66,16 +63,15 @@ public final class Cells {
         this.random = random;
         this.context = context;
         this.transport = transport;
-        unread = new UnreadBatches(context.loop(), context::steadyUs, context.leaderLag()::unreadSince);
-        turns = new TurnWatch(
-                context.loop(),
-                unread::afterAll,
-                () -> context.agenda().run(() -> intake.limit(context.steadyUs())),
-                tookUs -> context.agenda().run(() -> turned(tookUs)));
+        context.intake().onChange(this::followIntake);
     }
 
     public static String mailbox(String building) {
         return "cells/" + building;
+    }
+
+    public static ErrorSource.Duty hearingOf(String cell) {
+        return new ErrorSource.Duty("the hearing of the cell " + cell, false);
     }
 
     public void followPlan() {
@@ -92,60 +88,35 @@ public final class Cells {
         for (CellSpec spec : context.plan().source().getCellsList()) {
             CellSession cell = before.remove(spec.getGateway());
             if (cell == null) {
-                cell = new CellSession(context, transport, random, intake, spec);
+                cell = new CellSession(context, transport, random, spec);
                 cell.announce();
             }
             cell.install(spec, members.getOrDefault(spec.getGateway(), List.of()), lanes);
             cells.put(spec.getGateway(), cell);
         }
         before.values().forEach(removed -> removed.monitor.end());
+        before.values().forEach(CellSession::reopen);
         devicesAhead.forget(
                 device -> !context.plan().devices().containsKey(device),
                 context.loop().wallUs());
     }
 
-    public Intake intake() {
-        return intake;
-    }
-
-    /** Some of the window may have come free. Credits go once all that this event sets off has started. */
-    public void grantCredits() {
-        if (intake.isLimited() && !granting) {
-            granting = true;
-            context.agenda().atEnd(() -> {
-                granting = false;
-                intake.grant();
-            });
-        }
-    }
-
     /** Whether a reading of the device may stand for others that are not logged. */
     public boolean takesSummariesOf(DeviceSpec device) {
-        return CellSession.takesSummaries(context) && lanes != null && lanes.isMergeable(device);
+        return !context.isPaused() && lanes != null && lanes.isMergeable(device);
     }
 
     private void followIntake() {
-        context.log().economise(intake.isLimited());
-        context.ticker().economise(intake.isLimited());
         cells.values().forEach(CellSession::tellOfIntake);
-        if (intake.isLimited() && context.steadyUs() - warnedUs >= WARNS_EVERY_US) {
+        if (context.intake().isLimited() && context.steadyUs() - warnedUs >= WARNS_EVERY_US) {
             warnedUs = context.steadyUs();
             LOG.warn(
-                    "{} has more work than its leader has processor time for, so reports wait at their gateways. If that lasts, give the coordinators more cores, or split the building.",
+                    "{} has more work than its leader has processor time for, so reports wait. If that lasts, give the coordinators more cores, or split the building.",
                     context.building());
         }
     }
 
-    private void turned(long tookUs) {
-        intake.turned(tookUs, context.log().excessLagUs(), context.steadyUs());
-        grantCredits();
-    }
-
     public void tick() {
-        context.ticker().briskIf(intake.isLimited());
-        if (intake.isLimited()) {
-            turns.look();
-        }
         cells.values().forEach(CellSession::tick);
         // After the batches of this tick, which may begin a rest.
         context.agenda().soon(() -> context.agenda().atEnd(this::watchResting));
@@ -159,28 +130,14 @@ public final class Cells {
         }
     }
 
-    /** Runs what reads a batch: at once, unless the leader is short of time and no {@code safety} rule waits for it. */
-    public void inTurn(FromGateway message, Runnable reader) {
-        if (intake.isLimited() || !unread.isEmpty()) {
-            CellSession cell = cells.get(message.getCell());
-            if (cell == null || !cell.isUrgent(message)) {
-                unread.add(message.getCell(), message.getSerializedSize(), reader);
-                return;
-            }
-            unread.readAllOf(message.getCell());
-        }
-        reader.run();
-    }
-
     /** Reads a batch that had reached this node by {@code cameUs}. */
     public void receive(String gateway, FromGateway message, long cameUs, Listener listener) {
         CellSession cell = cells.get(message.getCell());
         if (cell != null) {
             hasHeardAGateway = true;
             cell.receive(gateway, message, cameUs, listener);
-            grantCredits();
             if (message.getItemsCount() > 0) {
-                turns.look();
+                context.intake().look();
             }
             watchWithin(cell.calmForUs());
         }

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Roster;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Aggregate;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -73,8 +74,6 @@ final class ReportLanes {
                 .addAllUrgent(addresses(members, device -> urgent.contains(device.getName())))
                 .addAllVital(addresses(
                         members, device -> vital.contains(device.getName()) && !urgent.contains(device.getName())))
-                .addAllYielding(addresses(members, device -> !unyielding.contains(device.getName())))
-                .addAllMergeable(addresses(members, this::isMergeable))
                 .addAllLimited(members.stream()
                         .filter(DeviceSpec::hasBacnet)
                         .flatMap(device -> plan.limitsOn(device.getName()).stream()
@@ -86,7 +85,16 @@ final class ReportLanes {
                 .build();
     }
 
-    /** A gateway does not know which of a device's points a sample is of, so all must be sensors. */
+    boolean neverWaits(DeviceSpec device) {
+        return vital.contains(device.getName());
+    }
+
+    /** The reports that only {@code comfort} rules read, or none, come last. */
+    Urgency urgency(DeviceSpec device) {
+        return unyielding.contains(device.getName()) ? Urgency.NORMAL : Urgency.COMFORT;
+    }
+
+    /** A sample's point is looked up only as it is logged, so all must be sensors. */
     boolean isMergeable(DeviceSpec device) {
         return !unmerged.contains(device.getName())
                 && device.getPointsList().stream().allMatch(point -> point.getRole() == PointSpec.Role.SENSOR);

@@ -1,5 +1,6 @@
 package org.rouse.shard.cells;
 
+import org.rouse.messages.Reports;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Offer;
 
@@ -57,13 +58,13 @@ record TransitTime(long atMostMs, long atLeastMs) {
         Offer offer = item.getOffer();
         if (offer.hasAgeMs() && offer.getKind() == Offer.Kind.WITH_REPORT) {
             return item.toBuilder()
-                    .setOffer(offer.toBuilder().setAgeMs(older(offer.getAgeMs(), atMostMs)))
+                    .setOffer(offer.toBuilder().setAgeMs(Reports.older(offer.getAgeMs(), atMostMs)))
                     .build();
         }
         if (atLeastMs > 0 && item.hasSample() && !item.getSample().hasAfterPreviousMs()) {
             return item.toBuilder()
                     .setSample(item.getSample().toBuilder()
-                            .setAgeMs(older(item.getSample().getAgeMs(), atLeastMs)))
+                            .setAgeMs(Reports.older(item.getSample().getAgeMs(), atLeastMs)))
                     .build();
         }
         if (atLeastMs > 0 && item.getReachableMs() > 0) {
@@ -73,9 +74,5 @@ record TransitTime(long atMostMs, long atLeastMs) {
                     .build();
         }
         return item;
-    }
-
-    private static long older(long unsignedMs, long byMs) {
-        return unsignedMs < 0 ? unsignedMs : unsignedMs + byMs;
     }
 }

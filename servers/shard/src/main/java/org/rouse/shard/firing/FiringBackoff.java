@@ -19,7 +19,6 @@ final class FiringBackoff {
     private static final long LONGEST_PAUSE_US = 2_000_000;
     private static final long LONGEST_PAUSE_AFTER_RADIO_US = 6_000_000;
     private static final long LONGEST_WAIT_FOR_NEWS_US = 60_000_000;
-    private static final long LONGEST_ASIDE_US = 20_000_000;
     private final LeaderContext context;
 
     private final RandomGenerator random;
@@ -31,7 +30,6 @@ final class FiringBackoff {
     private long earliestUs;
 
     private @Nullable String blamed;
-    private boolean standsAside;
     private int failures;
     /** Counted apart, so that attempts which only waited out a trouble do not lengthen the pause after a real round. */
     private int failuresOnTheRadio;
@@ -84,22 +82,6 @@ final class FiringBackoff {
         }
     }
 
-    /** Pauses until {@link ShedRules} calls the rule back. */
-    void standAside() {
-        endPause();
-        pauseFor(jittered(LONGEST_ASIDE_US));
-        standsAside = true;
-    }
-
-    boolean standsAside() {
-        return standsAside;
-    }
-
-    void callBack() {
-        endPause();
-        onResume.run();
-    }
-
     /** The failures so far were those of another match, such as an event that has expired. */
     void forgetFailures() {
         failures = 0;
@@ -140,7 +122,6 @@ final class FiringBackoff {
     }
 
     private void endPause() {
-        standsAside = false;
         if (pause != null) {
             pause.cancel();
             pause = null;

@@ -142,7 +142,7 @@ public final class Watermarks {
             }
         } else if (item.getOffer().getSample()
                 > context.state().device(device.getName()).loggedSample()) {
-            // The offer has come without its report, which waits for a credit.
+            // The offer has come without its report, which waits for the leader's time.
             hearing(device.getName()).backlogUs = context.steadyUs();
         } else if (isWordOfTheDevice(item)) {
             Hearing hearing = hearing(device.getName());
@@ -241,7 +241,7 @@ public final class Watermarks {
     }
 
     boolean isLeaderShortOfTime() {
-        return context.agenda().unstarted() > 0 || cells.intake().isLimited();
+        return context.agenda().unstarted() > 0 || context.intake().isLimited();
     }
 
     /** Seeks a word from the bag's device. Without {@code hurry} that waits for its window, which costs it little. */

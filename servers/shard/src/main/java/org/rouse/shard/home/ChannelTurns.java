@@ -3,7 +3,6 @@ package org.rouse.shard.home;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +19,8 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.shard.cells.Cells;
+import org.rouse.shard.leading.Intake;
+import org.rouse.shard.leading.Lane;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
 
@@ -52,9 +53,6 @@ public final class ChannelTurns {
     /** The strain at which a channel has room for about one round. */
     private static final int STRAIN_OF_ONE_ROUND = 4;
 
-    /** A leader that is short of time may have thousands waiting. */
-    private static final int TICKS_A_SWEEP_IF_SHORT = 2;
-
     /** A firing that has been passed over for this long goes before newer ones, so that none waits for ever. */
     private static final long OVERDUE_US = 10_000_000;
 
@@ -79,11 +77,7 @@ public final class ChannelTurns {
     private final Predicate<String> isBeingAsked;
     private final Map<String, Channel> channels = new LinkedHashMap<>();
     private final Map<HomeTransaction, Turn> turns = new HashMap<>();
-    /** The waiting turns of all cells. */
-    private final TreeSet<Turn> newestFirst = new TreeSet<>(NEWEST_FIRST);
-
-    private int ticks;
-    private int calledRounds;
+    private int rounds;
 
     private static final class Channel {
         final String cell;
@@ -97,6 +91,9 @@ public final class ChannelTurns {
         long begunUs = Long.MIN_VALUE / 2;
         long shedUs = Long.MIN_VALUE;
 
+        /** Where it waits for the leader's time. */
+        Lane.@Nullable Place place;
+
         Channel(String cell) {
             this.cell = cell;
         }
@@ -109,7 +106,6 @@ public final class ChannelTurns {
         final long costUs;
         long overdueSinceUs = Long.MAX_VALUE;
         long sinceUs;
-        boolean wasCalled;
 
         Turn(HomeTransaction transaction, Channel channel, String device, long costUs) {
             this.transaction = transaction;
@@ -123,7 +119,7 @@ public final class ChannelTurns {
         this.isBeingAsked = isBeingAsked;
         this.context = context;
         this.cells = cells;
-        cells.intake().countWith(this::rounds);
+        context.intake().countWith(() -> rounds);
     }
 
     /** When a transaction was last shed in the cell, on the steady clock. */
@@ -144,7 +140,8 @@ public final class ChannelTurns {
             if (turn == null) {
                 return null;
             }
-            boolean isFree = isFirst(turn) && hasRoom(turn.channel) && leaderHasRoom();
+            boolean isFree =
+                    isFirst(turn) && hasRoom(turn.channel) && context.intake().takesARound(transaction.work.urgency());
             turns.put(transaction, turn);
             if (neverWaits(transaction.work) || isFree) {
                 begin(turn);
@@ -153,7 +150,9 @@ public final class ChannelTurns {
                     turn.overdueSinceUs = transaction.work.sinceWallUs();
                 }
                 turn.channel.waiting.add(turn);
-                newestFirst.add(turn);
+                if (context.intake().isLimited()) {
+                    awaitTheLeader(turn.channel);
+                }
             }
         }
         return turn.channel.underWay.contains(turn) ? null : crowded(turn);
@@ -170,30 +169,32 @@ public final class ChannelTurns {
         Turn turn = turns.remove(transaction);
         if (turn != null && turn.channel.underWay.remove(turn)) {
             turn.channel.loadUs -= turn.costUs;
-            calledRounds -= turn.wasCalled ? 1 : 0;
-            callNext(List.of(turn.channel));
-            cells.grantCredits();
+            rounds--;
+            callNext(turn.channel);
         } else if (turn != null) {
             turn.channel.waiting.remove(turn);
-            newestFirst.remove(turn);
         }
     }
 
     void tick() {
-        boolean expiry = !turns.isEmpty() && (!cells.intake().isLimited() || ++ticks % TICKS_A_SWEEP_IF_SHORT == 0);
-        for (Turn turn : expiry ? inOrder() : List.<Turn>of()) {
+        if (turns.isEmpty()) {
+            return;
+        }
+        for (Turn turn : inOrder()) {
             if (turn.channel.underWay.contains(turn)) {
                 if (context.steadyUs() - turn.sinceUs > LONGEST_TURN_US) {
                     leave(turn.transaction);
                 }
             } else if (turn.channel.waiting.contains(turn) && isTooLate(turn.transaction)) {
                 turn.channel.shedUs = context.steadyUs();
-                turn.transaction.abort(crowded(turn));
+                if (isShortOfTime(turn.channel)) {
+                    turn.transaction.shed(crowded(turn));
+                } else {
+                    turn.transaction.abort(crowded(turn));
+                }
             }
         }
-        if (!turns.isEmpty()) {
-            callNext(channels.values());
-        }
+        channels.values().forEach(this::callNext);
     }
 
     private List<Turn> inOrder() {
@@ -230,53 +231,51 @@ public final class ChannelTurns {
         Channel channel = channels.get(device.getCell());
         return !isBeingAsked.test(device.getName())
                 || cells.strain(device.getCell()) > 0
-                || cells.intake().isLimited()
+                || context.intake().isLimited()
                 || (!transaction.isFirstInLine() && channel != null && !channel.waiting.isEmpty());
     }
 
-    private void callNext(Collection<Channel> freed) {
-        if (cells.intake().isLimited()) {
-            for (Turn next = newestFirst.isEmpty() ? null : newestFirst.first();
-                    next != null
-                            && leaderHasRoom()
-                            && cells.intake().hasRoomForBacklog(calledRounds, newestFirst.size());
-                    next = newestFirst.higher(next)) {
-                if (hasRoom(next.channel)) {
-                    call(next);
-                }
-            }
-            return;
+    private void callNext(Channel channel) {
+        while (!context.intake().isLimited() && hasWorkAndRoom(channel)) {
+            callFirst(channel);
         }
-        for (Channel channel : freed) {
-            while (!channel.waiting.isEmpty() && hasRoom(channel)) {
-                call(
-                        cells.strain(channel.cell) > 0
-                                ? Collections.min(channel.waiting, NEWEST_FIRST)
-                                : channel.waiting.first());
-            }
+        if (channel.place == null && hasWorkAndRoom(channel)) {
+            awaitTheLeader(channel);
         }
+    }
+
+    private void awaitTheLeader(Channel channel) {
+        if (channel.place != null) {
+            channel.place.leave();
+        }
+        channel.place = context.intake()
+                .add(channel.waiting.first().transaction.work.urgency(), () -> {
+                    channel.place = null;
+                    if (hasWorkAndRoom(channel)) {
+                        callFirst(channel);
+                        callNext(channel);
+                    }
+                });
+    }
+
+    private boolean hasWorkAndRoom(Channel channel) {
+        return !channel.waiting.isEmpty() && hasRoom(channel);
+    }
+
+    private boolean isShortOfTime(Channel channel) {
+        return context.intake().isLimited() || cells.strain(channel.cell) > 0;
     }
 
     private boolean isFirst(Turn newest) {
         TreeSet<Turn> waiting = newest.channel.waiting;
-        return waiting.isEmpty() || (cells.intake().isLimited() && BY_PRIORITY.compare(newest, waiting.first()) <= 0);
+        return waiting.isEmpty() || (context.intake().isLimited() && BY_PRIORITY.compare(newest, waiting.first()) <= 0);
     }
 
-    private void call(Turn next) {
-        next.wasCalled = true;
-        calledRounds++;
-        next.channel.waiting.remove(next);
-        newestFirst.remove(next);
+    private void callFirst(Channel channel) {
+        Turn next = isShortOfTime(channel) ? Collections.min(channel.waiting, NEWEST_FIRST) : channel.waiting.first();
+        channel.waiting.remove(next);
         begin(next);
         next.transaction.start();
-    }
-
-    private int rounds() {
-        return turns.size() - newestFirst.size();
-    }
-
-    private boolean leaderHasRoom() {
-        return cells.intake().hasRoomBeside(rounds());
     }
 
     private void begin(Turn turn) {
@@ -285,6 +284,7 @@ public final class ChannelTurns {
         turn.sinceUs = context.steadyUs();
         turn.channel.begunUs = turn.sinceUs;
         turn.channel.underWay.add(turn);
+        rounds++;
         turn.channel.loadUs += turn.costUs;
     }
 
@@ -314,7 +314,7 @@ public final class ChannelTurns {
     }
 
     private String shortage(Channel channel) {
-        if (hasRoom(channel) && cells.intake().isLimited()) {
+        if (hasRoom(channel) && context.intake().isLimited()) {
             return context.building()
                     + " has more work than its leader has processor time for; if that lasts, give the coordinators more";
         }

@@ -42,6 +42,7 @@ public final class LeaderContext {
     private final Quarantine quarantine = new Quarantine(this);
     private final DutyGuard duties;
     private final Ticker ticker;
+    private final Intake intake;
     private long serial;
     private @Nullable String halted;
     private long haltedWallUs;
@@ -81,6 +82,7 @@ public final class LeaderContext {
         this.trace = new Trace(building, loop, state);
         this.agenda = new LeaderTasks(loop, this::mayStart);
         this.ticker = new Ticker(this);
+        this.intake = new Intake(this);
         agenda.onEvent(ticker::stir);
         this.indexer = new Indexer(state::shardBags, () -> heapLimits().mostIndexes(), agenda::after, wakeups::signal);
         this.log = new Proposals(this, proposer, clusterVersion, new ShardState.Listener() {
@@ -123,6 +125,10 @@ public final class LeaderContext {
 
     public Ticker ticker() {
         return ticker;
+    }
+
+    public Intake intake() {
+        return intake;
     }
 
     public DutyGuard duties() {

@@ -2,10 +2,9 @@ package org.rouse.shard.leading;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,51 +15,45 @@ import org.rouse.platform.Loop;
  * Runs an event and all that follows from it, one task at a time, so that no part of the leader is re-entered.
  *
  * <p>Matches are brought up to date before any other task, so no decision is taken on a match that has ended and no
- * brief match goes unseen. Transactions start last, by rank, once all that the event set off is known.
+ * brief match goes unseen. New work comes last, from one {@link Lane} for each kind, once all that the event set off is known. So an overloaded
+ * leader has a backlog of work that holds nothing, and not one of votes, commits and heartbeats.
  *
- * <p>Only so many start, and for only so long, before the loop has been through all that waits for it. So an overloaded leader has a backlog of
- * transactions that hold nothing and wait by rank, and not one of votes, commits and heartbeats.
- *
- * <p>A firing is cheapest in the event that set it off, while its sensor's vote is at hand. So the backlog does not take that
- * chance from new ones: it gets what they left of the last turn, and a small share in any case. A pressing one never joins it.
- *
- * <p>{@code safety} transactions have a queue and a share of each turn to themselves, whatever their rank.
+ * <p>A firing is cheapest in the event that set it off, while its sensor's vote is at hand. So the transactions that earlier events have left
+ * have a lane of their own, and do not take that chance from new ones.
  */
 public final class LeaderTasks {
     private static final int MOST_STARTS_A_TURN = 64;
-    private static final int LEAST_OF_THE_BACKLOG_A_TURN = 8;
 
     private final Loop loop;
     private final Predicate<Urgency> mayStart;
     private final ArrayDeque<Runnable> matches = new ArrayDeque<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-    private final PriorityQueue<Start> safety = new PriorityQueue<>(Comparator.comparing(Start::rank));
-    private final PriorityQueue<Start> starts = new PriorityQueue<>(Comparator.comparing(Start::rank));
-    private final PriorityQueue<Start> backlog = new PriorityQueue<>(Comparator.comparing(Start::rank));
+    private final Lane safety = new Lane(this::safetyMayStart);
+    private final Lane bagQueues = new Lane(() -> true);
+    private final Lane starts = new Lane(() -> hasRoomToStart(this.starts));
+    private final Lane backlog = new Lane(() -> hasRoomToStart(this.backlog));
+    private final Lane requests = new Lane(() -> true);
+    private final Lane reads = new Lane(() -> true);
+
+    /** The work that is furthest along comes first. */
+    private final List<Lane> lanes = new ArrayList<>(List.of(safety, bagQueues, starts, backlog, requests, reads));
+
     private final ArrayDeque<Runnable> endings = new ArrayDeque<>();
     private final List<ErrorSource> suspects = new ArrayList<>();
     private BiConsumer<List<ErrorSource>, Throwable> onError = (blamed, error) -> {
         throw new IllegalStateException(error);
     };
     private Runnable onEvent = () -> {};
-    private final TurnBudget safetyTime = new TurnBudget();
-    private final TurnBudget startTime = new TurnBudget();
-    private final TurnBudget backlogTime = new TurnBudget();
-    private final TurnBudget spareTime = new TurnBudget();
 
-    /** What pays for the running task, and since when. A start pays for all that follows from it. */
-    private @Nullable TurnBudget payer;
+    /** What pays for the running task, and since when. New work pays for all that follows from it. */
+    private @Nullable Lane payer;
 
     private long payerSinceUs;
     private int timers;
-    private int safetyStarted;
-    private int started;
-    private int backlogShare = MOST_STARTS_A_TURN;
+    private int mostStarts = MOST_STARTS_A_TURN;
     private boolean turnOpen;
     private boolean running;
     private boolean stopped;
-
-    private record Start(Rank rank, boolean pressing, Runnable task) {}
 
     LeaderTasks(Loop loop, Predicate<Urgency> mayStart) {
         this.loop = loop;
@@ -166,17 +159,72 @@ public final class LeaderTasks {
     /** As {@link #soon}, for a task that may be followed by any number of its like. Once those have had their time, it waits for the next turn. */
     public void whenThereIsTime(Runnable task) {
         tasks.add(() -> {
-            if (!spareTime.hasTime()) {
-                loop.execute(() -> run(() -> whenThereIsTime(task)));
-                return;
+            if (takesAtOnce(bagQueues)) {
+                task.run();
+            } else {
+                bagQueues.add(Urgency.NORMAL, false, task);
             }
-            chargeTo(spareTime);
-            task.run();
         });
     }
 
     public void start(Rank rank, Urgency urgency, Runnable task) {
-        (urgency == Urgency.SAFETY ? safety : starts).add(new Start(rank, rank.isPressing(loop.wallUs()), task));
+        (urgency == Urgency.SAFETY ? safety : starts).add(rank, task);
+    }
+
+    /** Runs a client's request, at once if there is time or it is for {@code safety}; or else the refusal, after {@code patienceUs}. */
+    public void request(Urgency urgency, long patienceUs, Runnable work, Runnable refusal) {
+        if (urgency == Urgency.SAFETY) {
+            work.run();
+        } else {
+            inTurn(requests, urgency, patienceUs, work, refusal);
+        }
+    }
+
+    /** Likewise for a client's read. */
+    public void read(long patienceUs, Runnable work, Runnable refusal) {
+        inTurn(reads, Urgency.NORMAL, patienceUs, work, refusal);
+    }
+
+    private void inTurn(Lane lane, Urgency urgency, long patienceUs, Runnable work, Runnable refusal) {
+        if (takesAtOnce(lane)) {
+            work.run();
+            return;
+        }
+        Loop.Timer[] patience = new Loop.Timer[1];
+        Lane.Place place = lane.add(urgency, false, () -> {
+            patience[0].cancel();
+            work.run();
+        });
+        patience[0] = after(patienceUs, () -> {
+            place.leave();
+            refusal.run();
+        });
+    }
+
+    /** A further lane, whose work comes after all that there are so far. */
+    Lane addLane(BooleanSupplier isOpen) {
+        Lane lane = new Lane(isOpen);
+        lanes.add(lane);
+        return lane;
+    }
+
+    /** Whether work of the lane need not wait. If so, the lane pays for the rest of the task. */
+    boolean takesAtOnce(Lane lane) {
+        boolean isFree = lane.isFree();
+        if (isFree && !lane.equals(payer)) {
+            chargeTo(lane);
+        }
+        return isFree;
+    }
+
+    /** Whether there is time in this turn to start another transaction. */
+    boolean hasTimeToStart() {
+        return starts.hasTime() && starts.taken() < mostStarts;
+    }
+
+    /** A leader that takes on new work only now and then may have to start more than usual in one turn. */
+    void expectStarts(int count) {
+        mostStarts = Math.max(MOST_STARTS_A_TURN, count);
     }
 
     /** For sending what the event has gathered. */
@@ -205,44 +253,27 @@ public final class LeaderTasks {
             return tasks.remove();
         }
         chargeTo(null);
-        Start start = nextStart();
-        if (start != null) {
-            return start.task();
+        for (Lane lane : lanes) {
+            Runnable work = lane.take();
+            if (work != null) {
+                openTurn();
+                chargeTo(lane);
+                return work;
+            }
         }
-        while (!starts.isEmpty() && !starts.element().pressing()) {
-            backlog.add(starts.remove());
-        }
+        starts.moveAllTo(backlog);
         return endings.poll();
     }
 
-    private @Nullable Start nextStart() {
-        if (!safety.isEmpty() && mayStart.test(Urgency.SAFETY)) {
-            openTurn();
-            if (safetyStarted < MOST_STARTS_A_TURN && safetyTime.hasTime()) {
-                safetyStarted++;
-                started++;
-                chargeTo(safetyTime);
-                return safety.remove();
-            }
-        }
-        if ((starts.isEmpty() && backlog.isEmpty()) || !mayStart.test(Urgency.NORMAL)) {
-            return null;
-        }
-        openTurn();
-        if (!starts.isEmpty() && started < MOST_STARTS_A_TURN && startTime.hasTime()) {
-            started++;
-            chargeTo(startTime);
-            return starts.remove();
-        }
-        if (!backlog.isEmpty() && backlogShare > 0 && backlogTime.hasTime()) {
-            backlogShare--;
-            chargeTo(backlogTime);
-            return backlog.remove();
-        }
-        return null;
+    private boolean safetyMayStart() {
+        return safety.taken() < MOST_STARTS_A_TURN && mayStart.test(Urgency.SAFETY);
     }
 
-    private void chargeTo(@Nullable TurnBudget next) {
+    private boolean hasRoomToStart(Lane lane) {
+        return safety.size() == 0 && lane.taken() < mostStarts && mayStart.test(Urgency.NORMAL);
+    }
+
+    private void chargeTo(@Nullable Lane next) {
         if (payer == null && next == null) {
             return;
         }
@@ -263,13 +294,9 @@ public final class LeaderTasks {
     }
 
     private void endTurn() {
-
-        safetyStarted = 0;
-        backlogShare = Math.max(LEAST_OF_THE_BACKLOG_A_TURN, MOST_STARTS_A_TURN - started);
-        started = 0;
         turnOpen = false;
-        for (TurnBudget budget : List.of(safetyTime, startTime, backlogTime, spareTime)) {
-            if (budget.renew()) {
+        for (Lane lane : lanes) {
+            if (lane.renew()) {
                 openTurn();
             }
         }

@@ -24,7 +24,7 @@ import org.rouse.shard.state.ShardState;
  */
 public final class Proposals {
     private static final long BEAT_US = 4_000;
-    private static final long ECONOMICAL_US = 10 * BEAT_US;
+    private static final long ECONOMICAL_US = 10 * Intake.STEP_US;
     private static final long LAZY_US = 10 * BEAT_US;
     private static final long LONGEST_SILENCE_US = 1_000_000;
     private static final long LONGEST_REST_US = 90_000_000;
@@ -135,9 +135,17 @@ public final class Proposals {
         add(fact.build());
     }
 
-    /** Each entry costs every member messages and a sync, so a leader that is short of processor time makes fewer. */
-    public void economise(boolean does) {
+    /** Each entry costs every member messages and a sync, so a leader that is short of processor time makes only one in each step. */
+    void economise(boolean does) {
         leastPeriodUs = does ? ECONOMICAL_US : 0;
+    }
+
+    /** Ends a step of such a leader. */
+    void proposeWhatWaits() {
+        if (open.periodUs <= ECONOMICAL_US) {
+            open.timer.cancel();
+            propose(open);
+        }
     }
 
     /** For a client or another shard, which waits for the beat only if the leader is short of time. */

@@ -36,7 +36,7 @@ public final class Ticker {
     }
 
     /** A leader that is short of processor time goes through its duties less often. */
-    public void economise(boolean does) {
+    void economise(boolean does) {
         briskUs = does ? ECONOMICAL_US : BRISK_US;
     }
 

@@ -47,7 +47,7 @@ final class Suspects {
         all.add(new Load("the log is slow", () -> logTakes(slowUs), any -> false));
         all.add(new Load(
                 "the shard of " + context.building() + " is short of processor time",
-                () -> cells.intake().isLimited() || context.leaderLag().worstUs() - 2 * logUs() >= LATE_US,
+                () -> context.intake().isLimited() || context.leaderLag().worstUs() - 2 * logUs() >= LATE_US,
                 Suspects::canWaitForRoom));
         List<String> involved = branch.claims.values().stream()
                 .map(claim -> claim.device)

@@ -3,6 +3,7 @@ package org.rouse.simulation.play;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -33,6 +34,7 @@ public final class RecordingListener implements NodeListener {
     private final Consumer<Decision> afterDecision;
     private final Consumer<String> onFatal;
     private ReplicaComparison replicas = new ReplicaComparison();
+    private BooleanSupplier withholdsReports = () -> false;
 
     /** {@code afterDecision} hears of each decision once it is written, and before the shard tells anyone of it. */
     public RecordingListener(
@@ -47,6 +49,16 @@ public final class RecordingListener implements NodeListener {
     public RecordingListener comparedIn(ReplicaComparison comparison) {
         replicas = comparison;
         return this;
+    }
+
+    public RecordingListener withholdingReportsWhile(BooleanSupplier condition) {
+        withholdsReports = condition;
+        return this;
+    }
+
+    @Override
+    public boolean withholdsReports() {
+        return withholdsReports.getAsBoolean();
     }
 
     /** What a client that is shown this decision has been told. */

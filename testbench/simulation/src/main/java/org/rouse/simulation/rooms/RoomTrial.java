@@ -60,13 +60,13 @@ public final class RoomTrial {
         return Simulation.runOnUsedFlash(scenario, operator::begin);
     }
 
-    /** With no credit for any report until the room has come to rest, so that newer readings replace those that wait. */
-    public RunRecord playWithoutCredits() {
+    /** With no time for any report until the room has come to rest, so that newer readings replace those that wait. */
+    public RunRecord playWithReportsWithheld() {
         long untilUs = scenario.settings().duration().minus(CALM).toNanos() / 1000;
         return Simulation.run(scenario, Protocol.WAKE_AWARE, progress -> {}, campus -> {
             operator.begin(campus);
-            campus.withholdCredits(true);
-            campus.loop().after(untilUs, () -> campus.withholdCredits(false));
+            campus.withholdReports(true);
+            campus.loop().after(untilUs, () -> campus.withholdReports(false));
         });
     }
 

@@ -17,7 +17,7 @@ import org.rouse.record.RunRecord;
 import org.rouse.simulation.rooms.RoomTrial;
 import org.rouse.verification.Verifier;
 
-/** No report gets a credit from 5 s to 60 s, so each waits for 20 s. */
+/** The leader has no time for reports from 5 s to 60 s, so each waits for 20 s. */
 class SkippedReadingsTest {
     private static final String HIGH = "rd a/s (\"v\", > 5)";
 
@@ -28,8 +28,8 @@ class SkippedReadingsTest {
                 .device("a/s", "sensor", "0")
                 .device("a/other", "sensor", "0")
                 .actuators("a/fan")
-                .at(5_000, campus -> campus.withholdCredits(true))
-                .at(60_000, campus -> campus.withholdCredits(false));
+                .at(5_000, campus -> campus.withholdReports(true))
+                .at(60_000, campus -> campus.withholdReports(false));
     }
 
     static LongStream seeds() {
@@ -38,9 +38,9 @@ class SkippedReadingsTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void aRandomRoomWithoutCreditsPassesEveryCheck(long seed) {
+    void aRandomRoomWhoseReportsWaitPassesEveryCheck(long seed) {
         RoomTrial trial = new RoomTrial(seed);
-        RunRecord record = trial.playWithoutCredits();
+        RunRecord record = trial.playWithReportsWithheld();
 
         assertThat(Verifier.verify(trial.scenario(), record).violations())
                 .as(() -> trial.tell(record))

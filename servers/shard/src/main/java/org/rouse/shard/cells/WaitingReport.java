@@ -1,19 +1,29 @@
-package org.rouse.gateway.shards;
+package org.rouse.shard.cells;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.Reports;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Offer;
 import org.rouse.messages.proto.Sample;
+import org.rouse.shard.leading.Lane;
 import org.rouse.tuples.Extremes;
 import org.rouse.tuples.Value;
 
-/** What one device has reported and its shard has yet to be given. It gathers the device's later samples, and swallows its repeats. */
+/** What one device has reported and its leader has had no time for. It gathers the device's later samples, and swallows its repeats. */
 final class WaitingReport {
-    final int device;
+    private static final int MOST_ITEMS = 256;
+
+    final DeviceSpec device;
     final long sinceUs;
+
+    boolean isOverdue;
+
+    private Lane.@Nullable Place place;
 
     /** A device has only so many that are not logged. */
     private final TreeMap<Long, Heard> samples = new TreeMap<>();
@@ -21,37 +31,44 @@ final class WaitingReport {
     /** By number. Each event has its own. */
     private final TreeMap<Long, Heard> offers = new TreeMap<>();
 
-    private long newestUs;
-
     private record Heard(GatewayItem item, long atUs) {
-        /** An offer's age is rounded up and a sample's down, so that no vote seems fresher, and no timer further on, than it is. */
         GatewayItem aged(long nowUs) {
-            GatewayItem.Builder aged = item.toBuilder();
-            if (item.getSample().hasAgeMs()) {
-                aged.getSampleBuilder().setAgeMs(item.getSample().getAgeMs() + (nowUs - atUs) / 1_000);
-            } else if (item.getOffer().hasAgeMs()) {
-                aged.getOfferBuilder().setAgeMs(item.getOffer().getAgeMs() + (nowUs - atUs + 999) / 1_000);
-            }
-            return aged.build();
+            return Reports.afterWaiting(item, nowUs - atUs);
         }
     }
 
-    WaitingReport(int device, long sinceUs) {
+    WaitingReport(DeviceSpec device, long sinceUs) {
         this.device = device;
         this.sinceUs = sinceUs;
     }
 
-    void keepSample(GatewayItem sample, long nowUs) {
-        if (samples.putIfAbsent(sample.getSample().getNumber(), new Heard(sample, nowUs)) == null) {
-            newestUs = nowUs;
+    /** Gives up its place in the leader's lanes, for another or for none. */
+    void moveTo(Lane.@Nullable Place next) {
+        if (place != null) {
+            place.leave();
         }
+        place = next;
     }
 
-    /** False if it cannot wait. The lapse of an offer that the shard has had withdraws a vote. */
+    /** False for a repeat. */
+    boolean keepSample(GatewayItem sample, long nowUs) {
+        return samples.putIfAbsent(sample.getSample().getNumber(), new Heard(sample, nowUs)) == null;
+    }
+
+    /** No device has more unlogged, so a gateway that sends more makes them up. */
+    boolean isFull() {
+        return samples.size() + offers.size() >= MOST_ITEMS;
+    }
+
+    /** That of its samples. */
+    int incarnation() {
+        return samples.firstEntry().getValue().item.getIncarnation();
+    }
+
+    /** False if it cannot wait. The lapse of an offer that the shard has read withdraws a vote. */
     boolean keepOffer(GatewayItem item, long nowUs) {
         Offer heard = item.getOffer();
-        boolean mayWait = heard.getNumber() > 0
-                && heard.getKind() == Offer.Kind.WITH_REPORT
+        boolean mayWait = Reports.isOffer(item)
                 && (heard.hasAgeMs()
                         || samples.containsKey(heard.getSample())
                         || offers.containsKey(heard.getNumber()));
@@ -64,20 +81,9 @@ final class WaitingReport {
         return mayWait;
     }
 
-    /** When its newest sample came. */
-    long newestUs() {
-        return newestUs;
-    }
-
     long oldestAgeUs(long nowUs) {
         Heard oldest = samples.firstEntry().getValue();
         return oldest.item.getSample().getAgeMs() * 1_000 + nowUs - oldest.atUs;
-    }
-
-    /** Drops what the log has, and tells whether that was all. */
-    boolean isLoggedBy(long number) {
-        samples.headMap(number, true).clear();
-        return samples.isEmpty();
     }
 
     /** Those that have waited at least this long. */
