@@ -107,7 +107,7 @@ final class ReportGate {
         long nowUs = context.steadyUs();
         WaitingReport report = waiting.computeIfAbsent(device.getAddress(), any -> new WaitingReport(device, nowUs));
         if (report.keepSample(sample, nowUs) && !report.isOverdue) {
-            report.moveTo(context.intake().add(lanes.get().urgency(device), () -> readInTurn(report)));
+            report.moveTo(context.intake().addReport(lanes.get().urgency(device), () -> readInTurn(report)));
         }
     }
 

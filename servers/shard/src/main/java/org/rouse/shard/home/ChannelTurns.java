@@ -249,7 +249,7 @@ public final class ChannelTurns {
             channel.place.leave();
         }
         channel.place = context.intake()
-                .add(channel.waiting.first().transaction.work.urgency(), () -> {
+                .addRound(channel.waiting.first().transaction.work.urgency(), () -> {
                     channel.place = null;
                     if (hasWorkAndRoom(channel)) {
                         callFirst(channel);

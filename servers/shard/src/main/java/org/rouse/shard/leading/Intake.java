@@ -30,7 +30,7 @@ public final class Intake {
     /** A pause of any length counts once. */
     private static final int LONG_TURNS_IN_A_ROW = 4;
 
-    private static final double LEAST_WINDOW = 2;
+    private static final double LEAST_WINDOW = 4;
     private static final double GROWS_E_FOLD_IN_US = 300_000;
     private static final double TURNS_AVERAGED = 8;
     /** An entry waits for the threads of the log, the disk and a follower. */
@@ -38,20 +38,25 @@ public final class Intake {
     /** One long pause says little about the load. */
     private static final long LONGEST_STEP_US = 100_000;
 
+    /** Matches that are logged go before reports that are not. But so many can be overdue that nothing would be served promptly. */
+    private static final int REPORTS_LEAD_ONE_STEP_IN = 4;
+
     private static final long OPENS_AFTER_US = 500_000;
 
-    /** An offer that has waited twice as long is too old to count. */
-    private static final long LONGEST_GATHERING_US = 500_000;
+    /** An offer that has waited longer is too old to count. */
+    private static final long LONGEST_GATHERING_US = 900_000;
 
     private final LeaderContext context;
     private final Loop loop;
-    private final Lane fresh;
+    private final Lane rounds;
+    private final Lane reports;
     private final Lane overdue;
     private BooleanSupplier withholdsReports = () -> false;
     private Runnable onChange = () -> {};
     private IntSupplier underWay = () -> 0;
     private double window = Double.POSITIVE_INFINITY;
     private boolean stepping;
+    private long steps;
     private long adjustedUs;
     private long fullUs;
     private long emptiedUs;
@@ -66,7 +71,8 @@ public final class Intake {
     Intake(LeaderContext context) {
         this.context = context;
         loop = context.loop();
-        fresh = context.agenda().addLane(this::takesFresh);
+        rounds = context.agenda().addLane(this::takesRounds);
+        reports = context.agenda().addLane(this::takesReports);
         overdue = context.agenda().addLane(this::takesOverdue);
     }
 
@@ -91,17 +97,22 @@ public final class Intake {
 
     /** Whether a report need not wait. If so, it has to be read at once. */
     public boolean takesAReport() {
-        return !isLimited() && context.agenda().takesAtOnce(fresh);
+        return !isLimited() && context.agenda().takesAtOnce(reports);
     }
 
     /** Whether a round need not wait. */
     public boolean takesARound(Urgency urgency) {
-        return !isLimited() || (underWay.getAsInt() < window && !fresh.hasAbove(urgency));
+        return !isLimited() || (hasRoom() && !rounds.hasAbove(urgency) && !reports.hasAbove(urgency));
     }
 
-    /** Runs the work when there is time. In a shortage the newest goes first: taken in order, each would wait until it was nearly too late. */
-    public Lane.Place add(Urgency urgency, Runnable work) {
-        return fresh.add(urgency, isLimited(), work);
+    /** Runs the work when there is room for a round. The newest goes first: taken in order, each would wait until it was nearly too late. */
+    public Lane.Place addRound(Urgency urgency, Runnable work) {
+        return rounds.add(urgency, true, work);
+    }
+
+    /** Likewise, but a leader that is only busy for a moment keeps their order. */
+    public Lane.Place addReport(Urgency urgency, Runnable work) {
+        return reports.add(urgency, isLimited(), work);
     }
 
     /** For a report that can wait no longer. These need no room in the window, but never take all of the time. */
@@ -174,6 +185,7 @@ public final class Intake {
         adjust(loop.nowUs() - dueUs);
         context.agenda().expectStarts((int) window);
         stepping = true;
+        steps++;
         context.agenda().atEnd(this::endStep);
     }
 
@@ -183,9 +195,9 @@ public final class Intake {
         // A log that lags beside prompt turns lacks a quick disk or line, which no smaller window would give it.
         double logUs = Math.min(context.log().excessLagUs() / TURNS_A_COMMIT, TURNS_AVERAGED * usualTurnUs);
         double spare = Math.max(-1, 1 - Math.max((double) tookUs, logUs) / WANTED_TURN_US);
-        if (spare < 0 || underWay.getAsInt() + fresh.size() >= window) {
-            double steps = Math.min(nowUs - adjustedUs, LONGEST_STEP_US) / GROWS_E_FOLD_IN_US;
-            window = Math.max(LEAST_WINDOW, window * StrictMath.exp(spare * steps));
+        if (spare < 0 || underWay.getAsInt() + waiting() >= window) {
+            double share = Math.min(nowUs - adjustedUs, LONGEST_STEP_US) / GROWS_E_FOLD_IN_US;
+            window = Math.max(LEAST_WINDOW, window * StrictMath.exp(spare * share));
             fullUs = nowUs;
         }
         adjustedUs = nowUs;
@@ -194,7 +206,7 @@ public final class Intake {
     private void endStep() {
         stepping = false;
         context.log().proposeWhatWaits();
-        if (fresh.size() == 0) {
+        if (waiting() == 0) {
             emptiedUs = adjustedUs;
         }
         if (adjustedUs - fullUs < OPENS_AFTER_US) {
@@ -213,10 +225,25 @@ public final class Intake {
         onChange.run();
     }
 
-    private boolean takesFresh() {
-        return context.agenda().hasTimeToStart()
-                && !withholdsReports.getAsBoolean()
-                && (!isLimited() || (stepping && underWay.getAsInt() < window && fresh.taken() < 2 * window));
+    private int waiting() {
+        return rounds.size() + reports.size();
+    }
+
+    private boolean hasRoom() {
+        return !isLimited() || (stepping && underWay.getAsInt() < window);
+    }
+
+    private boolean takesRounds() {
+        boolean reportsLead = steps % REPORTS_LEAD_ONE_STEP_IN == 0 && !rounds.outranks(reports);
+        return hasRoom() && !((reportsLead || reports.outranks(rounds)) && reports.canGo());
+    }
+
+    /** Not every report starts a round. */
+    private boolean takesReports() {
+        return hasRoom()
+                && reports.taken() < 2 * window
+                && context.agenda().hasTimeToStart()
+                && !withholdsReports.getAsBoolean();
     }
 
     private boolean takesOverdue() {

@@ -74,6 +74,17 @@ public final class Lane {
         return !places.isEmpty() && places.first().rank.isBefore(rankOf(urgency));
     }
 
+    /** Whether both have work, and this one's first ranks before the other's. */
+    boolean outranks(Lane other) {
+        return !places.isEmpty()
+                && !other.places.isEmpty()
+                && places.first().rank.isBefore(other.places.first().rank);
+    }
+
+    boolean canGo() {
+        return !places.isEmpty() && hasTime() && isOpen.getAsBoolean();
+    }
+
     boolean hasTime() {
         return spentUs < MOST_US_A_TURN;
     }
@@ -86,7 +97,7 @@ public final class Lane {
     /** The next work, or null if none may go now. */
     @Nullable
     Runnable take() {
-        if (places.isEmpty() || !hasTime() || !isOpen.getAsBoolean()) {
+        if (!canGo()) {
             return null;
         }
         Place first = places.first();
