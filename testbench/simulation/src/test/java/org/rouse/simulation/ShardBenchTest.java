@@ -32,7 +32,6 @@ class ShardBenchTest {
 
     /** At 12 ms a task it has time for a quarter of the commits above. */
     @Test
-    @KnownBug(name = "overloaded-leader-does-less", failsWith = "the commits of each lap")
     void aLeaderWithEightTimesTheWorkThatItCanDoLevelsOff() {
         Scenario scenario =
                 Generator.generate(new Recipe(Workload.CAMPUS_PEAK, 12, 1, 1, 40, null, Fault.Action.KILL, 0, 1));

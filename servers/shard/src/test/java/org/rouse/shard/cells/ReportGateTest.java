@@ -1,109 +1,97 @@
-package org.rouse.gateway.shards;
+package org.rouse.shard.cells;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.rouse.messages.proto.FromGateway;
+import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Offer;
-import org.rouse.messages.proto.Roster;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
-import org.rouse.messages.proto.ShardBatch;
-import org.rouse.messages.proto.ShardItem;
 import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.ValueData;
 import org.rouse.messages.proto.Vote;
 import org.rouse.platform.VirtualClock;
+import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.proto.Fact;
+import org.rouse.shard.state.HeapLimits;
+import org.rouse.shard.state.ShardState;
 
-class CreditGateTest {
+/** The leader has no time for reports. */
+class ReportGateTest {
     private static final int SMOKE = 9;
     private static final int COMFORT = 8;
     private static final int THERMOMETER = 7;
 
     private final VirtualClock clock = new VirtualClock(0);
     private final List<GatewayItem> passed = new ArrayList<>();
-    private final CreditGate creditGate = new CreditGate(clock, new CreditGate.Shard() {
-        @Override
-        public void send(GatewayItem item) {
-            passed.add(item);
+    private final LeaderContext leader = new LeaderContext(
+            "a",
+            1,
+            clock,
+            0,
+            new ShardState(),
+            HeapLimits.of(Long.MAX_VALUE),
+            (entry, hurried) -> {},
+            () -> 6,
+            bag -> {},
+            txn -> {});
+    private final ReportGate gate =
+            new ReportGate(leader, () -> new ReportLanes(leader.plan()), (device, item) -> passed.add(item));
+    private boolean hasTime;
+
+    ReportGateTest() {
+        BuildingPlan.Builder plan = BuildingPlan.newBuilder()
+                .setBuilding("a")
+                .setVersion(1)
+                .addRules("rule r; when; get a/d1 (\"v\", _); do; put a/d2 (\"v\", 1); end");
+        plan.addSafetyRulesBuilder().addDevices("a/d" + SMOKE);
+        for (int address = 1; address <= SMOKE; address++) {
+            plan.addDevicesBuilder()
+                    .setName("a/d" + address)
+                    .setAddress(address)
+                    .addPointsBuilder()
+                    .setName("v")
+                    .setRole(address == THERMOMETER ? PointSpec.Role.SENSOR : PointSpec.Role.EVENT);
         }
-
-        @Override
-        public void spendCredits() {}
-    });
-
-    /** The leader has no credit to give. */
-    CreditGateTest() {
-        creditGate.reset(Roster.newBuilder()
-                .addUrgent(SMOKE)
-                .addYielding(COMFORT)
-                .addMergeable(THERMOMETER)
-                .build());
-        grant(0);
+        leader.log().record(Fact.newBuilder().setInstalled(plan));
+        leader.intake().withholdReportsWhile(() -> !hasTime);
     }
 
     @Test
-    void theNewestReportGoesFirstAndItsAgesIncludeTheWait() {
-        sample(1, 1);
-        clock.advance(600_000);
+    void aReportsAgesIncludeItsWait() {
         sample(2, 1);
         offer(2, Offer.newBuilder().setSample(1).setAgeMs(10));
-        sample(1, 1);
-        clock.advance(400_000);
+        pass(400_000);
         assertThat(passed).isEmpty();
-        grant(1);
+        catchUp();
 
         assertThat(passed).extracting(GatewayItem::getDevice).containsExactly(2, 2);
         assertThat(passed.get(0).getSample().getAgeMs()).isEqualTo(410);
         assertThat(passed.get(1).getOffer().getAgeMs()).isEqualTo(410);
-        grant(1);
-        assertThat(passed).extracting(GatewayItem::getDevice).containsExactly(2, 2, 1);
     }
 
     @Test
-    void aReportThatGetsNoCreditHasItsOfferGoSoonAndItsSampleInTheEnd() {
+    void aReportThatGetsNoTurnHasItsOfferReadSoonAndItsSampleInTheEnd() {
         sample(1, 1);
         offer(1, Offer.newBuilder().setSample(1).setAgeMs(10));
-        clock.advance(1_100_000);
-        assertThat(nextBatch().getItemsList()).singleElement().matches(GatewayItem::hasOffer);
-        assertThat(passed).isEmpty();
+        pass(1_100_000);
+        assertThat(passed).singleElement().matches(GatewayItem::hasOffer);
 
-        clock.advance(19_000_000);
+        pass(19_000_000);
         assertThat(passed).filteredOn(GatewayItem::hasSample).hasSize(1);
     }
 
     @Test
-    void aReportThatOnlyComfortRulesReadGetsItsCreditLast() {
-        sample(1, 1);
-        clock.advance(100_000);
+    void aReportThatOnlyComfortRulesReadIsReadLast() {
         sample(COMFORT, 1);
-        grant(2);
+        sample(1, 1);
+        catchUp();
 
         assertThat(passed).extracting(GatewayItem::getDevice).containsExactly(1, COMFORT);
-    }
-
-    @Test
-    void theLeaderIsToldOnceThatReportsWait() {
-        sample(1, 1);
-        assertThat(creditGate.hasNews()).isTrue();
-        assertThat(nextBatch().getReportsWaiting()).isEqualTo(1);
-
-        sample(2, 1);
-        assertThat(creditGate.hasNews()).isFalse();
-    }
-
-    @Test
-    void aDevicesRepeatsReachALeaderThatIsBehindOnlyRarelyButALapseDoesAtOnce() {
-        for (int repeat = 0; repeat < 40; repeat++) {
-            offer(1, Offer.newBuilder().setKind(Offer.Kind.READY).setAgeMs(100L * repeat));
-            clock.advance(100_000);
-        }
-        assertThat(passed).hasSize(2);
-
-        offer(1, Offer.newBuilder().setKind(Offer.Kind.READY));
-        assertThat(passed).hasSize(3);
     }
 
     @Test
@@ -114,7 +102,7 @@ class CreditGateTest {
         }
         assertThat(passed).isEmpty();
 
-        grant(1);
+        catchUp();
         assertThat(passed).extracting(GatewayItem::hasSample).containsExactly(true, true, false, false);
     }
 
@@ -125,7 +113,8 @@ class CreditGateTest {
             sample(1, number);
             clock.advance(100_000);
         }
-        grant(2);
+        clock.advance(500_000);
+        catchUp();
 
         assertThat(passed).filteredOn(item -> item.getDevice() == 1).hasSize(5);
         assertThat(passed)
@@ -144,7 +133,7 @@ class CreditGateTest {
     @Test
     void theAnswerToAProbeDoesNotOvertakeItsDevicesSamples() {
         sample(1, 1);
-        creditGate.take(GatewayItem.newBuilder().setDevice(1).setReachableMs(0).build());
+        take(GatewayItem.newBuilder().setDevice(1).setReachableMs(0).build());
 
         assertThat(passed).extracting(GatewayItem::hasSample).containsExactly(true, false);
     }
@@ -160,7 +149,7 @@ class CreditGateTest {
     void aVoteGoesAtOnceBehindItsDevicesSamples() {
         sample(1, 2);
         sample(1, 1);
-        creditGate.take(GatewayItem.newBuilder()
+        take(GatewayItem.newBuilder()
                 .setDevice(1)
                 .setVote(Vote.newBuilder().setNumber(1))
                 .build());
@@ -169,7 +158,7 @@ class CreditGateTest {
     }
 
     @Test
-    void theWithdrawalOfAnOfferThatTheShardHasGoesAtOnce() {
+    void theWithdrawalOfAnOfferThatTheShardHasReadGoesAtOnce() {
         sample(1, 2);
         offer(1, Offer.newBuilder().setSample(1));
 
@@ -177,38 +166,65 @@ class CreditGateTest {
     }
 
     @Test
-    void aRepeatOfWhatIsLoggedMeanwhileIsDropped() {
-        sample(1, 1);
-        creditGate.hear(ShardBatch.newBuilder()
-                .setCredits(0)
-                .addItems(ShardItem.newBuilder().setDevice(1).setLogged(1))
-                .build());
-        clock.advance(20_000_000);
-
-        assertThat(passed).isEmpty();
-    }
-
-    @Test
-    void allThatWaitedGoesOnceTheLeaderHasCaughtUp() {
-        sample(1, 1);
-        sample(2, 1);
-        creditGate.hear(ShardBatch.getDefaultInstance());
-        clock.advance(100_000);
+    void aBriefWaitSkipsNoReading() {
+        sample(THERMOMETER, 1);
+        sample(THERMOMETER, 2);
+        catchUp();
 
         assertThat(passed).hasSize(2);
     }
 
-    private FromGateway.Builder nextBatch() {
-        FromGateway.Builder message = FromGateway.newBuilder();
-        creditGate.describe(message);
-        return message;
+    @Test
+    void aRepeatOfWhatIsLoggedDoesNotWait() {
+        sample(1, 0);
+
+        assertThat(passed).hasSize(1);
     }
 
-    private void grant(int credits) {
-        creditGate.hear(ShardBatch.newBuilder()
-                .setCredits(credits)
-                .setTakesSummaries(true)
+    @Test
+    void theSamplesOfANewIncarnationAreNotTakenForRepeats() {
+        sample(1, 1);
+        take(GatewayItem.newBuilder()
+                .setDevice(1)
+                .setIncarnation(1)
+                .setSample(Sample.newBuilder().setNumber(1))
                 .build());
+        catchUp();
+
+        assertThat(passed).extracting(GatewayItem::getIncarnation).containsExactly(0, 1);
+    }
+
+    @Test
+    void onlySoManySamplesOfADeviceAreKept() {
+        for (int number = 1; number <= 1_000; number++) {
+            sample(1, number);
+        }
+
+        assertThat(passed).hasSizeGreaterThanOrEqualTo(1_000 - 256);
+    }
+
+    @Test
+    void nothingOfASessionThatHasEndedIsRead() {
+        sample(1, 1);
+        gate.close();
+        catchUp();
+
+        assertThat(passed).isEmpty();
+    }
+
+    private void pass(long us) {
+        clock.advance(us);
+        leader.agenda().run(gate::look);
+    }
+
+    private void catchUp() {
+        hasTime = true;
+        leader.agenda().run(() -> {});
+    }
+
+    private void take(GatewayItem item) {
+        DeviceSpec device = leader.plan().source().getDevices(item.getDevice() - 1);
+        leader.agenda().run(() -> gate.take(device, item));
     }
 
     private static ValueData value(long number) {
@@ -216,7 +232,7 @@ class CreditGateTest {
     }
 
     private void sample(int device, long number) {
-        creditGate.take(GatewayItem.newBuilder()
+        take(GatewayItem.newBuilder()
                 .setDevice(device)
                 .setSample(Sample.newBuilder()
                         .setNumber(number)
@@ -226,7 +242,7 @@ class CreditGateTest {
     }
 
     private void offer(int device, Offer.Builder offer) {
-        creditGate.take(GatewayItem.newBuilder()
+        take(GatewayItem.newBuilder()
                 .setDevice(device)
                 .setOffer(offer.setNumber(Math.max(1, offer.getNumber())))
                 .build());

@@ -10,7 +10,7 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.platform.Loop;
 import org.rouse.platform.VirtualClock;
 
-class RequestTurnsTest {
+class LaneTest {
     private final VirtualClock clock = new VirtualClock(0);
     private long busyUntilUs;
 
@@ -39,7 +39,6 @@ class RequestTurnsTest {
     @Test
     void withTimeForHalfOfTheRequestsTheLowestAreRefusedInTime() {
         LeaderTasks agenda = new LeaderTasks(loop, urgency -> true);
-        RequestTurns turns = new RequestTurns(loop, agenda);
         List<Urgency> served = new ArrayList<>();
         List<Urgency> refused = new ArrayList<>();
         for (Urgency urgency : List.of(Urgency.COMFORT, Urgency.NORMAL, Urgency.MANUAL)) {
@@ -48,7 +47,7 @@ class RequestTurnsTest {
                 busyUntilUs = loop.nowUs() + 10_000;
             };
             for (int count = 0; count < 100; count++) {
-                agenda.run(() -> turns.take(urgency, 1_500_000, work, () -> refused.add(urgency)));
+                agenda.run(() -> agenda.request(urgency, 1_500_000, work, () -> refused.add(urgency)));
             }
         }
         clock.advance(1_550_000);
