@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.generation.Generator;

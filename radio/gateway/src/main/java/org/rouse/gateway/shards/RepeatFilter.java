@@ -13,18 +13,25 @@ import org.rouse.messages.proto.Vote;
  * it would have to read. A session loses nothing, and a rare repeat is enough for a leader that had no use for the first.
  */
 final class RepeatFilter {
-    private static final long PASSES_AGAIN_AFTER_US = 3_000_000;
+    private static final long LOCK_PASSES_AFTER_US = 3_000_000;
 
-    /** The oldest first. */
-    private final Map<Word, Long> passedUs = new LinkedHashMap<>();
+    /** A sample may wait at its leader for longer than this, and its device repeats all that are not logged. */
+    private static final long SAMPLE_PASSES_AFTER_US = 15_000_000;
+
+    /** When each was last passed, the oldest first. */
+    private final Map<Word, Long> locksUs = new LinkedHashMap<>();
+
+    private final Map<Word, Long> samplesUs = new LinkedHashMap<>();
 
     /** An item without what changes from one repeat to the next. */
     private record Word(int device, int incarnation, GatewayItem.KindCase kind, long number, int answer, long ask) {}
 
     /** To be asked of each item that would go to the leader. */
     boolean isRepeat(GatewayItem item, long nowUs) {
+        Map<Word, Long> passedUs = item.hasSample() ? samplesUs : locksUs;
+        long againAfterUs = item.hasSample() ? SAMPLE_PASSES_AFTER_US : LOCK_PASSES_AFTER_US;
         Iterator<Long> oldest = passedUs.values().iterator();
-        while (oldest.hasNext() && nowUs - oldest.next() >= PASSES_AGAIN_AFTER_US) {
+        while (oldest.hasNext() && nowUs - oldest.next() >= againAfterUs) {
             oldest.remove();
         }
         Word word = wordOf(item);
@@ -32,7 +39,8 @@ final class RepeatFilter {
     }
 
     void clear() {
-        passedUs.clear();
+        locksUs.clear();
+        samplesUs.clear();
     }
 
     private static @Nullable Word wordOf(GatewayItem item) {

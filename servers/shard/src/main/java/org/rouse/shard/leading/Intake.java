@@ -56,6 +56,7 @@ public final class Intake {
     private IntSupplier underWay = () -> 0;
     private double window = Double.POSITIVE_INFINITY;
     private boolean stepping;
+    private boolean wasFull;
     private long steps;
     private long adjustedUs;
     private long fullUs;
@@ -195,7 +196,7 @@ public final class Intake {
         // A log that lags beside prompt turns lacks a quick disk or line, which no smaller window would give it.
         double logUs = Math.min(context.log().excessLagUs() / TURNS_A_COMMIT, TURNS_AVERAGED * usualTurnUs);
         double spare = Math.max(-1, 1 - Math.max((double) tookUs, logUs) / WANTED_TURN_US);
-        if (spare < 0 || underWay.getAsInt() + waiting() >= window) {
+        if (spare < 0 || wasFull) {
             double share = Math.min(nowUs - adjustedUs, LONGEST_STEP_US) / GROWS_E_FOLD_IN_US;
             window = Math.max(LEAST_WINDOW, window * StrictMath.exp(spare * share));
             fullUs = nowUs;
@@ -206,10 +207,11 @@ public final class Intake {
     private void endStep() {
         stepping = false;
         context.log().proposeWhatWaits();
-        if (waiting() == 0) {
+        wasFull = underWay.getAsInt() >= window;
+        if (rounds.size() + reports.size() == 0) {
             emptiedUs = adjustedUs;
         }
-        if (adjustedUs - fullUs < OPENS_AFTER_US) {
+        if (adjustedUs - fullUs < OPENS_AFTER_US || emptiedUs < adjustedUs) {
             stepLater();
         } else {
             window = Double.POSITIVE_INFINITY;
@@ -223,10 +225,6 @@ public final class Intake {
         context.log().economise(isLimited());
         context.ticker().economise(isLimited());
         onChange.run();
-    }
-
-    private int waiting() {
-        return rounds.size() + reports.size();
     }
 
     private boolean hasRoom() {

@@ -73,7 +73,10 @@ class IntakeTest {
 
         rounds = 6;
         steps(1);
-        assertThat(taken).startsWith("new", "new", "old").doesNotContain("comfort").hasSizeLessThan(6);
+        assertThat(taken)
+                .startsWith("new", "new", "old")
+                .doesNotContain("comfort")
+                .hasSizeLessThan(6);
     }
 
     @Test
@@ -134,7 +137,7 @@ class IntakeTest {
 
     @Test
     void gatewaysGatherReportsOnlyWhileTheLeaderHasEnoughToDo() {
-        rounds = Integer.MAX_VALUE;
+        rounds = 1_000_000;
         reports(1, Urgency.NORMAL, "report");
         steps(25);
         assertThat(intake.gatheringMs()).isEqualTo(500);
