@@ -1,5 +1,7 @@
 # An overloaded leader did less (partly open)
 
+[The leader now keeps the reports itself](one-intake.md), and the expected failure passes. The rest of this entry is from before that.
+
 **Found by.** The review of 0.2.0.
 
 **How it showed.** Past its limit a leader committed less than at it, and had elections.

@@ -1,0 +1,1 @@
+# One intake for a leader's time
