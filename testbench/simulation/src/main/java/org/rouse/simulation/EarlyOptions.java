@@ -8,7 +8,7 @@ import org.rouse.rules.EarlyEvents;
 
 /** Has each drawn rule that takes an event beside other lines discard early events, or keep them. */
 public final class EarlyOptions {
-    private static final Pattern WHEN = Pattern.compile("(?s)\\bwhen\\b.*?[\\n;]\\s*do\\b");
+    private static final Pattern WHEN = Pattern.compile("(?s)(?<!then )\\bwhen\\b.*?[\\n;]\\s*do\\b");
     private static final Pattern SEEK = Pattern.compile("\\b(rd|get|none|let) ");
 
     private EarlyOptions() {}
