@@ -17,6 +17,7 @@ public final class Reasons {
                 case SHELVE -> request.getShelveBuilder().getAlarmBuilder().setWhy(why);
                 case DISABLE -> request.getDisableBuilder().setWhy(why);
                 case HAND_BACK -> request.getHandBackBuilder().setWhy(why);
+                case SERVICE -> request.getServiceBuilder().setWhy(why);
                 case MEND -> {
                     Mend order = request.getMend();
                     if (order.hasPause() || order.hasLoad() || order.hasResume()) {

@@ -14,13 +14,16 @@ import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.Explanation;
 import org.rouse.messages.proto.HandBack;
+import org.rouse.messages.proto.ServiceOrder;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Shelve;
+import org.rouse.rules.AbleLines;
 import org.rouse.rules.Names;
 
 /** Questions and orders about a rule, a bag, a transaction or an alarm. A rule's name need not say where its home is, so every building is asked. */
 final class ExplanationRoutes {
+    private static final Duration LONGEST_OUT_OF_SERVICE = Duration.ofDays(90);
     private static final Duration LONGEST_SHELVED = Duration.ofDays(31);
     private static final long LONGEST_DISABLED_MS = Duration.ofDays(366).toMillis();
 
@@ -186,6 +189,39 @@ final class ExplanationRoutes {
                         200,
                         json -> json.writeBooleanField(
                                 "was_overridden", reply.getExplanation().getFactsCount() > 0));
+            }));
+        });
+    }
+
+    void outOfService(Call call, TokenGrant token) {
+        call.readBody(ApiLimits.BODY_BYTES, body -> {
+            RequestFields fields = call.order(body, List.of("device", "for_ms", "leave_out"));
+            String device = fields.text("device");
+            long forMs = fields.number("for_ms", 0, Long.MAX_VALUE);
+            if (forMs > LONGEST_OUT_OF_SERVICE.toMillis()) {
+                throw Rejection.invalid("a device is taken out of service for at most "
+                        + LONGEST_OUT_OF_SERVICE.toDays() + " days; for longer, mark it in devices.csv");
+            }
+            if (coordinator.clusterVersion() < AbleLines.CLUSTER_VERSION) {
+                throw Rejection.invalid(AbleLines.NOT_YET_OUT_OF_SERVICE);
+            }
+            ShardRequest request = ShardRequest.newBuilder()
+                    .setService(ServiceOrder.newBuilder()
+                            .setDevice(device)
+                            .setForMs(forMs)
+                            .setLeaveOut(fields.truth("leave_out"))
+                            .setMayDisarm(token.scope(TokenGrant.Role.ADMIN).covers(device)
+                                    || token.safetyScope().covers(device))
+                            .setBy(token.name()))
+                    .build();
+            coordinator.request(Names.building(device), request, call.resume(reply -> {
+                if (!reply.hasExplanation()) {
+                    throw Rejection.of(reply);
+                }
+                call.reply(
+                        200,
+                        json -> JsonWriter.strings(
+                                json, "facts", reply.getExplanation().getFactsList()));
             }));
         });
     }

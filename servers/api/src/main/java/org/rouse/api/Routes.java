@@ -169,6 +169,9 @@ final class Routes {
         router.post("/v1/devices/hand-back")
                 .handler(inScope(
                         OPERATOR, (call, token) -> explanations.apply(call).handBack(call, token)));
+        router.post("/v1/devices/out-of-service")
+                .handler(inScope(
+                        OPERATOR, (call, token) -> explanations.apply(call).outOfService(call, token)));
         router.put("/v1/site")
                 .handler(forRole(ADMIN, (call, token) -> admin.apply(call).apply(call, token, siteBytes)));
         router.get("/v1/site/versions")

@@ -17,6 +17,7 @@ import org.rouse.messages.proto.BagContents;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.EntryData;
+import org.rouse.messages.proto.Explanation;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Inspection;
 import org.rouse.messages.proto.Outcome;
@@ -92,8 +93,10 @@ final class ScopedRequests {
                 }
                 yield request;
             }
-            case HAND_BACK -> {
-                String device = request.getHandBack().getDevice();
+            case HAND_BACK, SERVICE -> {
+                String device = request.hasService()
+                        ? request.getService().getDevice()
+                        : request.getHandBack().getDevice();
                 require(writable.covers(device), "operate", device);
                 yield request;
             }
@@ -167,8 +170,11 @@ final class ScopedRequests {
                 yield reply.setDecisions(shown);
             }
             case EXPLANATION ->
-                request.hasHandBack()
-                        ? reply
+                request.hasHandBack() || request.hasService()
+                        ? reply.setExplanation(Explanation.newBuilder()
+                                .addAllFacts(reply.getExplanation().getFactsList().stream()
+                                        .map(filter::masked)
+                                        .toList()))
                         : filter.explanation(building, reply.getExplanation())
                                 .map(reply::setExplanation)
                                 .orElseGet(() -> reply.setNotFound(

@@ -464,6 +464,27 @@ paths:
           description: If it was overridden, its gateway has been sent the order, once. Its health shows whether the override ended.
           content: {application/json: {schema: {type: object, required: [was_overridden], properties: {was_overridden: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/devices/out-of-service:
+    post:
+      operationId: outOfService
+      summary: Take a device out of service for for_ms, up to 90 days; without it, put it back. Needs the role operator, and admin or safety if a safety rule uses the device.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [device]
+              properties:
+                device: {type: string}
+                for_ms: {type: integer, format: int64}
+                leave_out: {type: boolean, description: "Its commands count as ending in `if able`."}
+                why: {type: string, description: Needed with for_ms.}
+      responses:
+        "200":
+          description: The shard has recorded it. The facts say how the device stands, with its holds and what it is owed.
+          content: {application/json: {schema: {type: object, required: [facts], properties: {facts: {type: array, items: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     get:
       operationId: backUp
@@ -867,6 +888,8 @@ components:
         loss_percent: {type: integer, format: int64, description: On each hop.}
         slower_percent: {type: integer, format: int64, description: How much longer collisions or slow wake calls make the votes of many devices take.}
         radio_version: {type: integer, format: int64, description: The version of the radio protocol in which it was last heard. Zero until it has been.}
+        out_of_service: {type: string, nullable: true, description: "If an operator has taken it out of service: who, and why."}
+        out_of_service_until_us: {$ref: "#/components/schemas/TimeUs"}
         never_joined: {type: boolean, description: No unit has been this device yet.}
         unobserved: {type: array, description: The points whose values are only the last that were known or commanded., items: {type: string}}
         ended_holds: {type: array, description: "The timed holds whose time is up, while nothing shows that their outputs have left them.", items: {type: array, items: {}}}
@@ -1309,7 +1332,7 @@ components:
         size: {type: integer, format: int64, description: How many tuples it holds in all.}
         entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
         holds: {type: array, description: "Of a device, if it has any. Its entries are the base values.", items: {$ref: "#/components/schemas/HoldRow"}}
-        health: {type: string, description: Of wired equipment.}
+        health: {type: string, description: "Of wired equipment, and of a device that an operator has taken out of service."}
         no_vote: {type: boolean, description: "Only of a device over MQTT, which is not asked before a commit."}
         standing: {type: array, description: "Of wired equipment: where its actuators were last read to stand. Empty while it does not answer.", items: {$ref: "#/components/schemas/Tuple"}}
     Bags:

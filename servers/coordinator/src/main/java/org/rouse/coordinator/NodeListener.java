@@ -8,6 +8,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.Fitness;
 import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.ShardHost;
 import org.rouse.shard.proto.StaleVote;
@@ -29,6 +30,9 @@ public interface NodeListener {
 
     /** See {@link ShardHost#staleVote}. */
     default void staleVote(StaleVote stale) {}
+
+    /** See {@link ShardHost#diagnosed}. */
+    default void diagnosed(long loggedUs, String device, Fitness health, boolean leaveOut) {}
 
     /** See {@link ShardHost#withheld}. */
     default void withheld(TxnId txn, String device) {}

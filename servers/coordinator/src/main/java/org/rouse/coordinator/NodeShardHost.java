@@ -14,6 +14,7 @@ import org.rouse.messages.proto.PartId;
 import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.Fitness;
 import org.rouse.rules.SiteMap;
 import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.ShardHost;
@@ -134,6 +135,11 @@ final class NodeShardHost implements ShardHost {
     @Override
     public void staleVote(StaleVote stale) {
         listener.staleVote(stale);
+    }
+
+    @Override
+    public void diagnosed(long loggedUs, String device, Fitness health, boolean leaveOut) {
+        listener.diagnosed(loggedUs, device, health, leaveOut);
     }
 
     @Override

@@ -19,7 +19,7 @@ record OrderKey(String key) {
 
     long idOf(ShardRequest request) {
         return switch (request.getKindCase()) {
-            case DISABLE, SHELVE, ACKNOWLEDGE, HAND_BACK -> idOfStep(request);
+            case DISABLE, SHELVE, ACKNOWLEDGE, HAND_BACK, SERVICE -> idOfStep(request);
             // A restore's pause has to know of its load.
             case MEND -> idOfStep(ShardRequest.getDefaultInstance());
             default -> 0;

@@ -16,6 +16,7 @@ import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.KeyAnswer;
 import org.rouse.platform.Loop;
 import org.rouse.replication.MachineImage;
+import org.rouse.rules.Fitness;
 import org.rouse.shard.clients.EncodedDecision;
 import org.rouse.shard.clients.RecentDecisions;
 import org.rouse.shard.leading.StaleVotes;
@@ -27,6 +28,7 @@ import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.proto.StateImage;
 import org.rouse.shard.proto.TrendTimes;
 import org.rouse.shard.recording.FactRecorder;
+import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.Indexer;
 import org.rouse.shard.state.KeyBook;
 import org.rouse.shard.state.Plan;
@@ -119,7 +121,16 @@ final class CommittedState implements ShardState.Listener {
         recent.trim(building, host.heapLimits().outcomes());
         for (Fact fact : entry.getFactsList()) {
             visibility.note(fact, entry.getFormat(), state);
+            String diagnosed = HealthFacts.subjectOfNews(state, fact);
             applyOnRecord(fact, entry.getFormat());
+            Fitness health = diagnosed == null ? null : HealthFacts.shown(state, diagnosed);
+            if (diagnosed != null && health != null) {
+                host.diagnosed(
+                        entry.getWallUs(),
+                        diagnosed,
+                        health,
+                        state.serviceMarks().leavesOut(diagnosed));
+            }
             host.factApplied(state);
             if (fact.hasMending()) {
                 fact.getMending().getOrder().getLoadPage().getAnswersList().forEach(this::restore);

@@ -12,6 +12,7 @@ import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.TokenRoll;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.replication.LogSizes;
+import org.rouse.rules.Fitness;
 import org.rouse.rules.SiteMap;
 import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.state.HeapLimits;
@@ -102,6 +103,9 @@ public interface ShardHost {
 
     /** This replica has applied a commit without its part on this device, which an exempt rule had made unsafe. */
     default void withheld(TxnId txn, String device) {}
+
+    /** The entry of this date has changed a device's health or its operator's mark. A first {@code ok} is not told. */
+    default void diagnosed(long loggedUs, String device, Fitness health, boolean leaveOut) {}
 
     /** A leader has met an internal error, and is about to contain it. Any thread may call. Unless this returns, it is not contained. */
     default void contained(String group, Throwable error) {

@@ -56,7 +56,12 @@ public record Attempt(
     }
 
     /** The ops of a commit that stand after so many {@code then}. */
-    public record Stage(String txn, int number) {}
+    public record Stage(String txn, int number) {
+        /** Whether its follow-ups deliver what was left out. */
+        public boolean isDelivery() {
+            return number >= RecordedOp.OWED;
+        }
+    }
 
     /**
      * What a rule's attempt says that its shard could not know.

@@ -21,6 +21,7 @@ enum LineKind {
     CLOCK(RecordLine.Clock.class),
     STALE_VOTE(RecordLine.StaleVote.class),
     ADDED_RULES(RecordLine.AddedRules.class),
+    HEALTH(RecordLine.Health.class),
     WITHHELD(RecordLine.Withheld.class),
     PROPOSED(RecordLine.Proposed.class),
     LAST_HEARD(RecordLine.LastHeard.class),

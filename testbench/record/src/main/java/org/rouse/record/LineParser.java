@@ -59,6 +59,12 @@ final class LineParser {
                         whole(line, "count"));
             case STALE_VOTE -> new RecordLine.StaleVote(name(line, "txn"), time(line, "age"), time(line, "waited"));
             case ADDED_RULES -> new RecordLine.AddedRules(name(line, "text"));
+            case HEALTH ->
+                new RecordLine.Health(
+                        time(line, "t"),
+                        name(line, "device"),
+                        name(line, "state"),
+                        line.path("leave_out").asBoolean());
             case WITHHELD -> new RecordLine.Withheld(name(line, "txn"), name(line, "device"));
             case PROPOSED -> new RecordLine.Proposed(time(line, "t"), name(line, "txn"));
             case LAST_HEARD -> new RecordLine.LastHeard(time(line, "t"), name(line, "txn"), name(line, "device"));
@@ -130,7 +136,9 @@ final class LineParser {
                     optional(op, "pattern"),
                     number,
                     claim,
-                    op.path("stage").asInt()));
+                    op.path("stage").asInt(),
+                    op.path("if_able").asBoolean(),
+                    optional(op, "left_out")));
         }
         return new Attempt(
                 name(line, "txn"),

@@ -58,6 +58,7 @@ public final class LineWriter implements Closeable {
             case BAG -> bag((RecordLine.Bag) line);
             case ACKNOWLEDGED -> acknowledged((RecordLine.Acknowledged) line);
             case ADDED_RULES -> json.writeStringField("text", ((RecordLine.AddedRules) line).text());
+            case HEALTH -> health((RecordLine.Health) line);
             case WITHHELD -> withheld((RecordLine.Withheld) line);
             case STALE_VOTE -> staleVote((RecordLine.StaleVote) line);
             case PROPOSED -> proposed((RecordLine.Proposed) line);
@@ -138,6 +139,12 @@ public final class LineWriter implements Closeable {
             json.writeStringField("bag", op.bag());
             entry(op.bag(), op.tuple(), op.id());
             optional("pattern", op.pattern());
+            if (op.ifAble()) {
+                json.writeBooleanField("if_able", true);
+            }
+            if (op.leftOut() != null) {
+                json.writeStringField("left_out", op.leftOut());
+            }
             if (op.stage() != 0) {
                 json.writeNumberField("stage", op.stage());
             }
@@ -229,6 +236,13 @@ public final class LineWriter implements Closeable {
         json.writeStringField("txn", line.txn());
         time("age", line.ageUs());
         time("waited", line.waitedUs());
+    }
+
+    private void health(RecordLine.Health line) throws IOException {
+        time("t", line.atUs());
+        json.writeStringField("device", line.device());
+        json.writeStringField("state", line.state());
+        json.writeBooleanField("leave_out", line.leaveOut());
     }
 
     private void withheld(RecordLine.Withheld line) throws IOException {

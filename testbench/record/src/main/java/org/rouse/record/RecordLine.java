@@ -22,6 +22,7 @@ public sealed interface RecordLine
                 RecordLine.Acknowledged,
                 RecordLine.StaleVote,
                 RecordLine.Withheld,
+                RecordLine.Health,
                 RecordLine.AddedRules,
                 RecordLine.Proposed,
                 RecordLine.LastHeard,
@@ -66,6 +67,13 @@ public sealed interface RecordLine
 
     /** The cluster's report that it did not carry out this commit's part on the device, since an exempt rule had made that unsafe. */
     record Withheld(String txn, String device) implements RecordLine {}
+
+    /**
+     * A building's log has given a device this health, by the clock of the leader that proposed it. A first {@code ok} has no line.
+     *
+     * @param leaveOut whether an operator's word makes all its commands count as saying {@code if able}
+     */
+    record Health(long atUs, String device, String state, boolean leaveOut) implements RecordLine {}
 
     /** Rules that an edit put beside the scenario's own for a time. */
     record AddedRules(String text) implements RecordLine {}

@@ -36,6 +36,7 @@ public final class RecordMerge {
     private final Map<Long, Long> timerLags = new TreeMap<>();
     private final Set<Disagreement> disagreements = new LinkedHashSet<>();
     private final Map<RecordLine.Acknowledged, Long> acknowledgements = new LinkedHashMap<>();
+    private final Map<RecordLine.Health, Long> healths = new LinkedHashMap<>();
     /** Lines with no time, which each replica writes alike. */
     private final Set<RecordLine> timeless = new LinkedHashSet<>();
 
@@ -86,6 +87,8 @@ public final class RecordMerge {
         List<RecordLine> extras = new ArrayList<>(disagreements);
         extras.addAll(timeless);
         acknowledgements.forEach((line, atUs) -> extras.add(line.at(atUs + shiftUs)));
+        healths.forEach((line, atUs) ->
+                extras.add(new RecordLine.Health(atUs + shiftUs, line.device(), line.state(), line.leaveOut())));
         applied.forEach((part, atUs) -> extras.add(new ShownApplied(atUs + shiftUs, part.txn(), part.device())));
         readable.forEach((sample, atUs) -> extras.add(new ShownSample(atUs + shiftUs, sample.device(), sample.id())));
         extras.addAll(sorted(RecordLine.WakeCalls.class, RecordLine.WakeCalls::atUs));
@@ -119,6 +122,8 @@ public final class RecordMerge {
             add(bag);
         } else if (line instanceof RecordLine.Acknowledged acknowledged) {
             acknowledgements.merge(acknowledged.at(0), acknowledged.atUs() + offsetUs, Math::min);
+        } else if (line instanceof RecordLine.Health health) {
+            healths.merge(health, health.atUs() + offsetUs, Math::min);
         } else if (line instanceof RecordLine.StaleVote
                 || line instanceof RecordLine.Withheld
                 || line instanceof RecordLine.AddedRules

@@ -10,7 +10,9 @@ import org.rouse.tuples.Tuple;
  * @param id the tuple's id in its bag; ignored for {@code none}
  * @param pattern of {@code rd} and {@code none}, as {@code Pattern.toString} gives it
  * @param number the device's part, or zero in a store bag
- * @param stage how often {@code then} stands above it; above zero it is only promised. See also {@link #TO_OTHER_SITE}
+ * @param stage how often {@code then} stands above it; above zero it is only promised. See also {@link #TO_OTHER_SITE} and {@link #OWED}
+ * @param ifAble whether its line says so, or an operator's word stood for that
+ * @param leftOut the health for which its device was not asked, in which case its number is zero
  */
 public record RecordedOp(
         Verb verb,
@@ -20,9 +22,26 @@ public record RecordedOp(
         @Nullable String pattern,
         long number,
         @Nullable Claim claim,
-        int stage) {
+        int stage,
+        boolean ifAble,
+        @Nullable String leftOut) {
     /** The stage of a put for another site, or of a withheld command, that stands above any {@code then}. It is only promised too, but waits for nothing. */
     public static final int TO_OTHER_SITE = 100;
+
+    /** The stage of a command that was left out in its turn. The follow-up that delivers it has this plus the stage of its line. */
+    public static final int OWED = 200;
+
+    public RecordedOp(
+            Verb verb,
+            String bag,
+            @Nullable Tuple tuple,
+            long id,
+            @Nullable String pattern,
+            long number,
+            @Nullable Claim claim,
+            int stage) {
+        this(verb, bag, tuple, id, pattern, number, claim, stage, false, null);
+    }
 
     public RecordedOp(Verb verb, String bag, @Nullable Tuple tuple, long id, @Nullable String pattern, long number) {
         this(verb, bag, tuple, id, pattern, number, null, 0);
@@ -54,7 +73,12 @@ public record RecordedOp(
 
     /** How often {@code then} stands above its line. */
     public int writtenStage() {
-        return stage == TO_OTHER_SITE ? 0 : stage;
+        return stage == TO_OTHER_SITE || isOwed() ? 0 : stage;
+    }
+
+    /** Whether it was left out in its turn, and is owed until its device returns. */
+    public boolean isOwed() {
+        return stage == OWED;
     }
 
     /** Whether it is a release that no line asks for. */

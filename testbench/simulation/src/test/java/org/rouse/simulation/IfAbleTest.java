@@ -27,8 +27,7 @@ class IfAbleTest {
             b1/lamp,on,actuator,number,,0,
             b1/door,pulse,actuator,number,,0,yes
             """;
-    private static final String INTERLOCK =
-            "never draught; b1/damper (\"open\", > 50); b1/fan (\"speed\", < 50); end\n";
+    static final String INTERLOCK = "never draught; b1/damper (\"open\", > 50); b1/fan (\"speed\", < 50); end\n";
     private static final String BOTH = "put b1/damper (\"open\", 1) if able; put b1/lamp (\"on\", 1)";
 
     private final EditedCampus site = new EditedCampus(POINTS, "");

@@ -49,6 +49,7 @@ import org.rouse.cli.site.DisableCommand;
 import org.rouse.cli.site.DiscoverCommand;
 import org.rouse.cli.site.ImportCommand;
 import org.rouse.cli.site.KeysCommand;
+import org.rouse.cli.site.OutOfServiceCommand;
 import org.rouse.cli.site.PlanCommand;
 import org.rouse.cli.site.RollbackCommand;
 import org.rouse.cli.terminal.Exit;
@@ -123,6 +124,7 @@ public final class Main {
         commands.put("keys", KeysCommand.class);
         commands.put("rollback", RollbackCommand.class);
         commands.put("disable", DisableCommand.class);
+        commands.put("out-of-service", OutOfServiceCommand.class);
         commands.put("backup", BackupCommand.class);
         commands.put("restore", RestoreCommand.class);
         commands.put("pause", PauseCommand.class);

@@ -295,6 +295,20 @@ public final class RouseClient {
                 .wasOverridden();
     }
 
+    /**
+     * Takes a device out of service, which needs a reason, or with zero puts it back. Returns how it stands, in sentences.
+     *
+     * @param leaveOut whether its commands count as ending in {@code if able} meanwhile
+     */
+    public List<String> outOfService(String device, Duration time, boolean leaveOut) {
+        Map<String, Object> order = time.isZero()
+                ? Map.of("device", device)
+                : Map.of("device", device, "for_ms", time.toMillis(), "leave_out", leaveOut);
+        return change("POST", "/v1/devices/out-of-service", order, Facts.class).facts();
+    }
+
+    private record Facts(List<String> facts) {}
+
     private record HandedBack(boolean wasOverridden) {}
 
     /** The devices that drain fastest, of those that have all the words of {@code search} in their name or rule. */

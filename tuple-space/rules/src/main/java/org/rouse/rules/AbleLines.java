@@ -9,6 +9,9 @@ public final class AbleLines {
     public static final String ONLY_LASTING =
             "if able is for an actuator that is not momentary, since the command may be delivered much later";
 
+    public static final String NOT_YET_OUT_OF_SERVICE =
+            "not every coordinator can take a device out of service yet; finish the upgrade first";
+
     /** A command that is left out in its turn moves to a stage so much higher, beyond any that a line can have. */
     private static final int OWED_STAGES = 100;
 

@@ -14,7 +14,7 @@ public enum Severity {
     HIGH(
             "apart dropped exempted in-doubt left-out limit overdue raised safety slow-gateway stale-vote too-slow unproven unworkable withheld"),
     MEDIUM(
-            "backup crowded discarded disk-slow fault handover hold-ended kept latched mismatch no-backup orphan outdated overflow override protocol range repeat silent skipped throttled waiting"),
+            "backup crowded discarded disk-slow fault handover hold-ended kept latched mismatch no-backup orphan outdated overflow override protocol range repeat returned silent skipped throttled waiting"),
     LOW("battery disabled disk-low expiring history-full low-battery mixed-releases out-of-service settings");
 
     private static final Set<String> WIDE_KINDS = Set.of("halted", "paused", "unserved", "radio", "unheard");

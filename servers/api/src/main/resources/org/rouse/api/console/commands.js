@@ -1,8 +1,9 @@
-// The forms that override and release an output, and that change a setpoint or a schedule.
+// The forms that override and release an output, that take a device out of service, and that change a setpoint or a schedule.
 
+import {post} from './api.js';
 import {ask, REASON} from './dialog.js';
 import {literal, plain, tuple} from './format.js';
-import {transact} from './outcomes.js';
+import {order, transact} from './outcomes.js';
 import {mayOperate, mayUseSafety, myOwner} from './person.js';
 import {button} from './presses.js';
 
@@ -83,6 +84,31 @@ export function resetButton({device, point, value, txn, rule, owed}) {
     submit: ({value: given, why}, reopen) => transact(`Reset ${name} to ${literal(given)}`, 'transactions',
       {lines: `resets ${txn}\nput ${device} ${tuple([point, given])}`, priority: 'manual', why}, reopen),
   }));
+}
+
+const SERVICE_HOURS = [['1', '1 hour'], ['8', '8 hours'], ['24', '24 hours'], ['168', '7 days'], ['720', '30 days']];
+
+/** A device that the site's files mark out of service has no button. */
+export function serviceButton({name, health, holds, out_of_service: mark}) {
+  const send = (title, body, reopen) => order({title, reopen}, (isWanted, key) => post('devices/out-of-service', {device: name, ...body}, key));
+  const held = holds.map(hold => `${tuple([hold.point, hold.value])} by ${hold.owner ?? 'no owner'} (${hold.priority})`);
+  return mayOperate(name) && (mark ? button('Put back', name, () => ask({
+    title: `Put ${name} back in service`,
+    about: 'It is given the commands that it was left out of, so it may move at once. '
+      + (held.length > 0 ? `It is held at ${held.join(', ')}. A hold that its owner has released meanwhile ends.` : 'Nothing holds it.'),
+    fields: [REASON],
+    verb: 'Put back',
+    submit: ({why}, reopen) => send(`Put ${name} back in service`, {why}, reopen),
+  })) : health !== 'out-of-service' && button('Take out', name, () => ask({
+    title: `Take ${name} out of service`,
+    about: 'No rule or person can read or command it meanwhile. It returns by itself when the time is up, so this is no lock-out.',
+    fields: [{name: 'hours', label: 'For', options: SERVICE_HOURS, value: '8'},
+      {name: 'others', label: 'Rules that command it', options: [['wait', 'Wait, unless they say if able'], ['go', 'All go ahead without it']], value: 'wait'},
+      REASON],
+    verb: 'Take out',
+    submit: ({hours, others, why}, reopen) =>
+      send(`Take ${name} out of service for ${hours} h`, {for_ms: hours * 3_600_000, leave_out: others === 'go', why}, reopen),
+  })));
 }
 
 /** The rows of a setting that a request changes. */

@@ -1,6 +1,6 @@
-import {releaseButton, resetButton} from './commands.js';
-import {badge, link, searchLink, tag} from './dom.js';
-import {ago, between, clock, count, percent, tuple} from './format.js';
+import {releaseButton, resetButton, serviceButton} from './commands.js';
+import {badge, link, note, searchLink, tag} from './dom.js';
+import {ago, between, clock, count, dateAndTime, percent, tuple} from './format.js';
 import {list} from './list.js';
 import {noCells} from './person.js';
 import {doubt} from './points.js';
@@ -43,7 +43,7 @@ export const locks = list({
   ],
   ifEmpty: 'Nothing is locked or pending at this moment.',
   about: 'Oldest first. Undecided: bound (held at the leader only), asked (the device has yet to vote), locked (it said '
-    + 'ok). Committed: pending or overdue (the device has yet to acknowledge), waiting (it comes after “then”).',
+    + 'ok). Committed: pending or overdue (the device has yet to acknowledge), waiting (it comes after “then”), left-out (it says “if able”, and is owed).',
 });
 
 export const rules = list({
@@ -86,10 +86,12 @@ export const devices = list({
   columns: nowUs => [
     ['Device', row => link('why', row.name)],
     ['Cell', row => searchLink('cells', row.cell, row.cell)],
-    ['Health', row => [badge(row.health), row.locks > 0 && badge('locked'), row.pending > 0 && badge('pending')]],
+    ['Health', row => [badge(row.health), row.locks > 0 && badge('locked'), row.pending > 0 && badge('pending'),
+      row.out_of_service && note(`${row.out_of_service} (until ${dateAndTime(row.out_of_service_until_us / 1000)})`)]],
     ['Values', row => row.tuples.map(base => stands(row, base)).join(' '), 'code'],
     ['Held by', row => row.holds.filter(hold => hold.in_force).map(hold => [searchLink('holds', row.name, owner(hold)), ' '])],
     ['Last report', row => ago(row.sampled_us, nowUs), 'number'],
+    ['', serviceButton, 'buttons'],
   ],
   ifEmpty: 'The site has no devices.',
   about: 'This is what the log knows. An output that is held shows its hold, not its base value. Looking wakes no device.',

@@ -131,6 +131,7 @@ public final class LeaderCaller {
                 question.getShard().hasDisable()
                         || question.getShard().hasMend()
                         || question.getShard().hasHandBack()
+                        || question.getShard().hasService()
                         || question.getShard().hasAcknowledge();
             case CATALOG ->
                 !question.getCatalog().hasVersions()

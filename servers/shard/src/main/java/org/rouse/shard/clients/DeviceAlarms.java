@@ -19,6 +19,7 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.CellSpec;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.SafetyRule;
+import org.rouse.messages.proto.ServiceMark;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.battery.BatteryAdmission;
 import org.rouse.shard.inspect.Batteries;
@@ -34,6 +35,7 @@ import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.SafetyNeeds;
+import org.rouse.shard.state.ServiceMarks;
 
 /** The alarms about cells, devices, and the safety rules that need them. Trouble with a whole cell is one alarm. */
 final class DeviceAlarms {
@@ -196,6 +198,13 @@ final class DeviceAlarms {
                 + device + "' ends this";
     }
 
+    private String outOfService(String device) {
+        ServiceMark mark = context.state().serviceMarks().of(device);
+        return mark == null
+                ? "the site marks the device out of service, so globs leave it out"
+                : ServiceMarks.words(mark);
+    }
+
     private boolean isOverMqtt(String device) {
         return requireNonNull(context.plan().devices().get(device)).hasMqtt();
     }
@@ -278,7 +287,7 @@ final class DeviceAlarms {
                     case MISMATCH ->
                         "it is installed with other points than the site's, and takes no part; install it again, or put its rows in points.csv back";
                     case LOW_BATTERY -> "its battery is low";
-                    case OUT_OF_SERVICE -> "the site marks the device out of service, so globs leave it out";
+                    case OUT_OF_SERVICE -> outOfService(device);
                     case OK, UNREACHABLE, FAULT -> null;
                 };
         if (trouble != null) {

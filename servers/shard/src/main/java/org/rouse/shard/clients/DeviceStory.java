@@ -7,6 +7,7 @@ import java.util.List;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.HoldRow;
+import org.rouse.messages.proto.ServiceMark;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.inspect.HoldRows;
 import org.rouse.shard.inspect.LatchRows;
@@ -15,6 +16,7 @@ import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.LeftOut;
+import org.rouse.shard.state.ServiceMarks;
 import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Tuple;
 
@@ -34,6 +36,11 @@ final class DeviceStory {
                 HealthFacts.toAPerson(context.state(), device, HealthFacts.shown(context.state(), device.getName()));
         if (fitness != null) {
             facts.add("Its health is " + fitness + ".");
+        }
+        ServiceMark mark = context.state().serviceMarks().of(device.getName());
+        if (mark != null) {
+            facts.add("For another " + seconds(mark.getUntilSteadyUs() - context.steadyUs()) + ", "
+                    + ServiceMarks.words(mark));
         }
         HoldRows.of(context, device.getName())
                 .forEach(hold -> facts.add(held(hold, context.loop().wallUs())

@@ -46,7 +46,7 @@ final class HiddenConditions {
 
     private boolean mayLast(Alarm alarm, DeviceSpec spec) {
         DeviceState device = state.device(spec.getName());
-        if (spec.getOutOfService()) {
+        if (spec.getOutOfService() || state.serviceMarks().of(spec.getName()) != null) {
             return alarm.getKind().equals("out-of-service");
         }
         Fitness shown = HealthFacts.shown(state, spec.getName());

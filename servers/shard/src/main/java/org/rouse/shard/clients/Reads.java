@@ -65,7 +65,8 @@ public final class Reads {
         Parcel contents = new Parcel(READ_MIB, mostBytes);
         BagContents.Bag.Builder share = contents.begin(name, shown).addAllHolds(HoldRows.of(context, name));
         DeviceSpec device = context.plan().devices().get(name);
-        if (device != null && WiredSpecs.isWired(device)) {
+        if (device != null
+                && (WiredSpecs.isWired(device) || context.state().serviceMarks().of(name) != null)) {
             share.setHealth(HealthFacts.word(context.state(), device))
                     .setNoVote(device.hasMqtt())
                     .addAllStanding(ActuatorPositions.of(context.state(), device));

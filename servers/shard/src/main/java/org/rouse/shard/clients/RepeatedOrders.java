@@ -38,6 +38,7 @@ public final class RepeatedOrders {
                 answer.getExplanationBuilder().addFacts(request.getHandBack().getDevice());
             case ACKNOWLEDGE, SHELVE ->
                 answer.getStatusBuilder().setBuilding(state.plan().source().getBuilding());
+            case SERVICE -> answer.getExplanationBuilder();
             case VOUCHED -> {}
             case MEND -> {
                 return recovery(request.getMend(), verbs, state);

@@ -163,7 +163,7 @@ public final class HealthBag implements Cells.Listener {
         }
     }
 
-    private void review(DeviceSpec device) {
+    public void review(DeviceSpec device) {
         Fitness shown = HealthFacts.shown(context.state(), device.getName());
         Fitness fitness = diagnose(device, shown);
         silentDevices.diagnosed(device, fitness == Fitness.SILENT);
@@ -182,7 +182,7 @@ public final class HealthBag implements Cells.Listener {
     }
 
     private @Nullable Fitness diagnose(DeviceSpec device, @Nullable Fitness shown) {
-        if (device.getOutOfService()) {
+        if (device.getOutOfService() || context.state().serviceMarks().of(device.getName()) != null) {
             return Fitness.OUT_OF_SERVICE;
         }
         long nowUs = context.steadyUs();

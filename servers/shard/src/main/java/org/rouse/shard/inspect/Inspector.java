@@ -27,6 +27,7 @@ import org.rouse.messages.proto.LinkRow;
 import org.rouse.messages.proto.LockRow;
 import org.rouse.messages.proto.RadioPath;
 import org.rouse.messages.proto.RuleRow;
+import org.rouse.messages.proto.ServiceMark;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.TimelineRow;
 import org.rouse.messages.proto.TupleData;
@@ -47,6 +48,7 @@ import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.OperatorNotes;
+import org.rouse.shard.state.ServiceMarks;
 import org.rouse.shard.tracing.Timeline;
 import org.rouse.shard.tracing.Trace;
 import org.rouse.tuples.Entry;
@@ -164,7 +166,10 @@ public final class Inspector {
         String name = device.getName();
         DeviceState state = context.state().device(name);
         List<HoldRow> holds = HoldRows.of(context, name);
+        ServiceMark mark = context.state().serviceMarks().of(name);
         return DeviceRow.newBuilder()
+                .setOutOfService(mark == null ? "" : ServiceMarks.words(mark))
+                .setOutOfServiceUntilUs(mark == null ? 0 : context.wallUs(mark.getUntilSteadyUs()))
                 .setName(name)
                 .setCell(device.getCell())
                 .setHardwareId(WiredSpecs.isWired(device) ? "" : HardwareId.text(Units.hardwareId(device)))

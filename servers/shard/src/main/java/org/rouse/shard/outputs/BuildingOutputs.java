@@ -68,11 +68,12 @@ public record BuildingOutputs(ShardState state, long nowUs, Claims claims) {
         return requireNonNull(state.plan().devices().get(device));
     }
 
-    /** Whether nothing holds, latches, interlocks or claims any of the device's points, and nothing is owed to one. */
+    /** Whether nothing holds, latches, interlocks or claims any of the device's points, nothing is owed to one, and it is in service. */
     boolean isFree(String device) {
         return state.device(device).hasPlainOutputs()
                 && state.staged().on(device).isEmpty()
                 && !state.plan().interlocks().names(device)
+                && state.serviceMarks().of(device) == null
                 && claims.on(device).isEmpty();
     }
 }

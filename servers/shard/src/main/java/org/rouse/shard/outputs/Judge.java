@@ -19,6 +19,7 @@ import org.rouse.shard.participant.WorkKind;
 public final class Judge {
     /** The first that objects gives the judgment. A client hears of a latch at once, whatever else would keep it waiting. */
     private static final List<Clause> CLAUSES = List.of(
+            ServiceClause::objection,
             LatchClause::objection,
             HoldClause::objection,
             RoomClause::forSafety,

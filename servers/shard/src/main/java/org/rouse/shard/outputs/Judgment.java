@@ -42,6 +42,7 @@ public sealed interface Judgment {
         SAFETY_COMMAND,
         /** The stage no longer owes what its follow-up would do. */
         SPENT_STAGE,
+        OUT_OF_SERVICE,
         ROOM
     }
 

@@ -212,7 +212,9 @@ public final class Output {
         } else if (WiredSpecs.isWired(spec) && device.condition() == Fitness.FAULT) {
             unknown = Doubt.FAULT;
         }
-        if (!LeftOut.owedTo(outputs.state(), name).isEmpty() && LeftOut.absence(outputs.state(), name) != null) {
+        if (outputs.state().serviceMarks().of(name) != null
+                || (!LeftOut.owedTo(outputs.state(), name).isEmpty()
+                        && LeftOut.absence(outputs.state(), name) != null)) {
             unknown = Doubt.ABSENT;
         }
         return new OutputOutlook(

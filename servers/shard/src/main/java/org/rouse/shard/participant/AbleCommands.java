@@ -20,7 +20,12 @@ final class AbleCommands {
     private AbleCommands() {}
 
     /** The step's effects, with those on such devices left out. A device that an earlier step has claimed stays in or out. */
-    static List<Effect> leaveOut(ShardState state, Branch branch, List<Effect> step) {
+    static List<Effect> leaveOut(ShardState state, Branch branch, List<Effect> asked) {
+        List<Effect> step = state.serviceMarks().isEmpty() || !takesAnOperatorsWord(branch)
+                ? asked
+                : asked.stream()
+                        .map(effect -> isWaived(state, effect) ? able(effect) : effect)
+                        .toList();
         if (!Lists.any(step, Effect::ifAble)) {
             return step;
         }
@@ -33,6 +38,31 @@ final class AbleCommands {
             return absence == null || needed.contains(effect.bag()) ? effect : Effect.Later.leftOut(effect, absence);
         });
         return sorted;
+    }
+
+    /** A loop cannot say {@code if able}, and what has been left out once needs its device. */
+    private static boolean takesAnOperatorsWord(Branch branch) {
+        return branch.follows != null
+                ? !AbleLines.isOwed(branch.follows.getNumber())
+                : branch.kind == WorkKind.FIRING || branch.kind == WorkKind.REQUEST;
+    }
+
+    /** Whether an operator has said that rules go without the device, and this is a command that could say so itself. */
+    private static boolean isWaived(ShardState state, Effect effect) {
+        Effect write = effect.eventual();
+        return state.serviceMarks().leavesOut(effect.bag())
+                && (write instanceof Effect.Put
+                        || (write instanceof Effect.Hold hold && hold.lasts().isZero()))
+                && state.plan().lasts(effect.bag(), Ops.entry(effect).tuple().get(0));
+    }
+
+    private static Effect able(Effect command) {
+        if (command instanceof Effect.Later later) {
+            return later.with(able(later.write()));
+        }
+        return command instanceof Effect.Hold hold
+                ? new Effect.Hold(hold.bag(), hold.entry(), hold.lasts(), hold.owner(), hold.underHolds(), true, null)
+                : ((Effect.Put) command).ifAble(true);
     }
 
     /** Why the effect cannot say {@code if able}, or needs a device that an earlier step has left out; or null. */

@@ -164,6 +164,7 @@ final class BranchGuard {
         if (cause instanceof Judgment.Plain plain) {
             return (switch (plain) {
                         case HOLD -> why.setHeld(true);
+                        case OUT_OF_SERVICE -> why;
                         case LATE_HOLD -> why.setStatus(Progress.Status.LOST).setReason(Reason.DEADLINE);
                         case SAFETY_COMMAND, SPENT_STAGE -> why.setReason(Reason.DEADLINE);
                         case ROOM -> waits ? why.setStatus(Progress.Status.UNMET) : why;

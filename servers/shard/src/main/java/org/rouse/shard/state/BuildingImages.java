@@ -31,6 +31,7 @@ final class BuildingImages {
                     .setLeftUs(order.getUntilSteadyUs() - steadyUs)
                     .setBy(order.getBy());
         }
+        state.serviceMarks.saveTo(oversight, steadyUs);
         AlarmBackups.save(state, oversight, steadyUs);
         state.rules.all().forEach(rule -> rule.saveWaits(oversight, steadyUs));
         DroppedOutputs.writeTo(state, oversight);

@@ -237,6 +237,7 @@ final class DeviceFacts {
     static void forget(ShardState state, String name) {
         settleAll(state, name);
         HealthFacts.forget(state, name);
+        state.serviceMarks.forget(name);
         DeviceState device = state.device(name);
         device.expiries.clear();
         device.changeOutputs(LoggedOutput::withoutHolds);

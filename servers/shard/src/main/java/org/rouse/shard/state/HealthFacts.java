@@ -13,6 +13,7 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.proto.Diagnosed;
+import org.rouse.shard.proto.Fact;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -65,6 +66,16 @@ public final class HealthFacts {
             }
         }
         return troubled;
+    }
+
+    /** The device whose health or mark the fact is about to change, unless that is to its first {@code ok}; or null. */
+    public static @Nullable String subjectOfNews(ShardState state, Fact fact) {
+        if (!fact.hasDiagnosed()) {
+            return fact.hasServiceMarked() ? fact.getServiceMarked().getDevice() : null;
+        }
+        Tuple tuple = Protos.tuple(fact.getDiagnosed().getEntry().getTuple());
+        String device = ((Value.Text) tuple.get(0)).text();
+        return Fitness.of(tuple.get(1)) == Fitness.OK && shown(state, device) == null ? null : device;
     }
 
     private static @Nullable Fitness shown(ShardState state, String name, DeviceState device) {

@@ -35,7 +35,7 @@ public final class LeftOut {
         }
         DeviceState device = state.device(name);
         Fitness shown = HealthFacts.shown(state, name);
-        if (spec.getOutOfService()) {
+        if (spec.getOutOfService() || state.serviceMarks.of(name) != null) {
             return Fitness.OUT_OF_SERVICE;
         } else if (!device.fits()) {
             return Fitness.MISMATCH;

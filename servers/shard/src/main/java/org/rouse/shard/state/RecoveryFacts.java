@@ -223,6 +223,7 @@ final class RecoveryFacts {
             UnitCounters.restore(state, image.getOversight().getHighestIncarnation());
         }
         image.getOversight().getDisabledList().forEach(order -> state.notes.restore(order, steadyUs));
+        state.serviceMarks.restore(image.getOversight(), state.plan, steadyUs);
         AlarmBackups.restore(state, image.getOversight(), steadyUs);
         ClockFacts.restore(state, image.getOversight().getShownMinute());
         Pause pause = state.epoch.pause();

@@ -87,6 +87,7 @@ final class Renames {
         Inheritances.of(plan.source(), old.source().getVersion())
                 .getBagsList()
                 .forEach(bag -> withStoreBags.put(bag.getFrom(), bag.getTo()));
+        state.serviceMarks.rename(renames);
         state.staged.rename(withStoreBags);
         return new Plan(renamed.build(), old);
     }

@@ -53,6 +53,7 @@ public final class ShardState {
     final PastOutages outages = new PastOutages();
     final ShelvedAlarms shelvedAlarms = new ShelvedAlarms();
     final OperatorNotes notes = new OperatorNotes();
+    final ServiceMarks serviceMarks = new ServiceMarks();
     final StagedParts staged = new StagedParts(this);
     final Parcels parcels = new Parcels();
     final UnappliedParts unapplied = new UnappliedParts();
@@ -147,6 +148,10 @@ public final class ShardState {
                         fact.getParcelsReleased().getNumber());
             case PARCELS_DELIVERED -> parcels.delivered(fact.getParcelsDelivered(), staged::heardOf);
             case SETTLED -> TransactionFacts.settle(this, fact.getSettled());
+            case SERVICE_MARKED -> {
+                serviceMarks.note(fact.getServiceMarked());
+                staged.sweep(fact.getServiceMarked().getDevice());
+            }
             case DISABLED -> notes.disable(fact.getDisabled());
             case RENAME_NOTICE -> notes.note(fact.getRenameNotice());
             case FOLLOWED -> copies.follow(fact.getFollowed());
@@ -216,6 +221,10 @@ public final class ShardState {
 
     public TokenRoll tokens() {
         return tokens;
+    }
+
+    public ServiceMarks serviceMarks() {
+        return serviceMarks;
     }
 
     public OperatorNotes notes() {

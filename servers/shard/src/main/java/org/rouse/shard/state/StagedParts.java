@@ -165,7 +165,7 @@ public final class StagedParts {
         return !txn.getHome().equals(state.plan.source().getBuilding())
                 || ops.stream()
                         .anyMatch(other -> other.getStage() == op.getStage()
-                                && other.getNumber() > 0
+                                && (other.getNumber() > 0 || other.getIfAble())
                                 && !(other.getBag().equals(op.getBag()) && Ops.replaces(other, op)));
     }
 
@@ -419,7 +419,7 @@ public final class StagedParts {
         }
         for (int index = 0; index < parts.size(); index++) {
             StagedPart part = parts.get(index);
-            if (part.getIfAble()
+            if ((part.getIfAble() || state.serviceMarks.leavesOut(bag))
                     && part.getOpsCount() == 0
                     && !part.getIsPassed()
                     && LeftOut.absence(state, bag) != null) {
@@ -558,7 +558,7 @@ public final class StagedParts {
                 && !part.getAwaitsProof()
                 && (device == null
                         || LeftOut.is(part)
-                        || ((part.getIfAble() || part.getIsGivenUp()) && part.getNumber() == 0)
+                        || ((part.getIfAble() || part.getIsPassed() || part.getIsGivenUp()) && part.getNumber() == 0)
                         || (device.loggedSample > 0
                                 && !part.getAwaitsJoin()
                                 && !device.pending.containsKey(part.getNumber())));

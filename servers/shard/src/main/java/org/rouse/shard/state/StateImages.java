@@ -31,6 +31,7 @@ public final class StateImages {
                 .addAllLags(state.lags.all())
                 .addAllUndecided(state.undecided.values())
                 .addAllPrepared(state.prepared.values())
+                .addAllServiceMarks(state.serviceMarks.all())
                 .addAllStaged(state.staged.all())
                 .addAllParcels(state.parcels.all())
                 .addAllReceipts(state.parcels.receipts())
@@ -99,6 +100,7 @@ public final class StateImages {
         image.getParcelsList().forEach(state.parcels::add);
         state.parcels.setReceipts(image.getReceiptsList());
         state.notes.readFrom(image);
+        image.getServiceMarksList().forEach(state.serviceMarks::note);
         state.tokens = image.getRoll();
         image.getUndecidedList()
                 .forEach(begun -> state.undecided.put(begun.getAttempt().getTxn(), begun));

@@ -24,6 +24,7 @@ public final class PlantTrial {
     private final Scenario scenario;
     private final long roundUs;
     private final ResettingOperator operator;
+    private final AbsentDevices absent;
 
     public PlantTrial(long seed) {
         Dice dice = new Dice(seed);
@@ -32,17 +33,18 @@ public final class PlantTrial {
         PlantRules rules = new PlantRules(dice.split(), lines);
         PlantTraffic traffic = new PlantTraffic(dice.split(), lines);
         List<Fault> faults = new PlantTroubles(dice.split(), lines, rules.names).faults;
+        absent = new AbsentDevices(seed, lines.outputs);
         roundUs = dice.pick(List.of(11, 47)) * 1_000_000L;
-        SiteFiles files = site.files(ResetOptions.addedTo(rules.text(), seed), SickNodes.areIn(seed));
+        SiteFiles files = site.files(ResetOptions.addedTo(absent.addedTo(rules.text()), seed), SickNodes.areIn(seed));
         operator = new ResettingOperator(seed, request -> false, PlantTraffic.SPAN_MS * 1_500L);
         scenario = new Scenario(
                 files,
                 SiteLoader.load(files),
                 Settings.of(seed, Duration.ZERO, CALM.plusMillis(PlantTraffic.SPAN_MS))
-                        .withFaults(faults),
+                        .withFaults(absent.besides(faults)),
                 site.links,
                 traffic.stimuli,
-                traffic.requests);
+                absent.addedTo(traffic.requests));
     }
 
     /** After the play it has the operator's resets too. It lacks their acknowledgements of the alarms that keep stages waiting. */
@@ -53,6 +55,7 @@ public final class PlantTrial {
     public RunRecord play() {
         return Simulation.runOnUsedFlash(scenario, campus -> {
             operator.begin(campus);
+            absent.begin(campus);
             SickNodes.begin(
                     campus, scenario.settings().seed(), PlantSite.GATEWAYS, List.of(1, 2, 3), PlantTraffic.SPAN_MS);
             for (long atUs = roundUs; atUs < 2_000L * PlantTraffic.SPAN_MS; atUs += roundUs) {

@@ -22,6 +22,8 @@ import org.rouse.record.Outcome;
 import org.rouse.record.RecordLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.record.Recorder;
+import org.rouse.rules.AbleLines;
+import org.rouse.rules.Fitness;
 import org.rouse.shard.ReplicaContents;
 import org.rouse.shard.proto.StaleVote;
 import org.rouse.shard.state.ShardState;
@@ -120,6 +122,11 @@ public final class RecordingListener implements NodeListener {
     }
 
     @Override
+    public void diagnosed(long loggedUs, String device, Fitness health, boolean leaveOut) {
+        recorder.write(new RecordLine.Health(loggedUs, device, health.toString(), leaveOut));
+    }
+
+    @Override
     public void withheld(TxnId txn, String device) {
         recorder.write(new RecordLine.Withheld(id(txn), device));
     }
@@ -196,10 +203,15 @@ public final class RecordingListener implements NodeListener {
                                 op.getLastsMs() * 1000,
                                 op.getPreempts())
                         : null,
-                op.getToOtherSite() ? promised(op.getStage()) : op.getStage());
+                op.getToOtherSite() || AbleLines.isOwed(op.getStage()) ? promised(op.getStage()) : op.getStage(),
+                op.getIfAble(),
+                op.getLeftOut().isEmpty() ? null : op.getLeftOut());
     }
 
     private static int promised(int stage) {
+        if (AbleLines.isOwed(stage)) {
+            return RecordedOp.OWED + AbleLines.writtenStage(stage);
+        }
         return stage == 0 ? RecordedOp.TO_OTHER_SITE : stage;
     }
 }

@@ -41,6 +41,7 @@ public enum Check {
     THEN_ORDER(ThenOrder::check),
     WHOLE_STAGES(WholeStages::check),
     PROOFS(ProofsKept::check),
+    LEFT_OUT(LeftOutKept::check),
     PRIORITY_ARRAY(PriorityArray::check),
     WHOLE_IN_THE_PLANT(WholeInThePlant::check),
     HELD_READS(ReadsOfHeldOutputs::check),

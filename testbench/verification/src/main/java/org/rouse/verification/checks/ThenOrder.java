@@ -41,7 +41,7 @@ final class ThenOrder {
     private static final long PATIENCE_AFTER_FAULTS_US = 45 * Times.SECOND_US;
 
     /** A write that a commit made, and the commit and number with which it was first decided. */
-    private record Write(Commit commit, RecordedOp op, Commit origin, long decidedUnder) {}
+    private record Write(Commit commit, RecordedOp op, Commit origin, double decidedUnder) {}
 
     /** An op after {@code then}, and what became of it. */
     private record Fate(
@@ -63,6 +63,7 @@ final class ThenOrder {
     private final Map<Attempt.Stage, List<Attempt>> failures = new HashMap<>();
     private final Map<String, Commit> origins = new HashMap<>();
     private final Set<List<String>> lockers = new HashSet<>();
+    private final List<Commit> leavers;
     private final Set<String> spent = new HashSet<>();
 
     /** When all the stages before each were over. */
@@ -72,6 +73,7 @@ final class ThenOrder {
         this.history = history;
         this.findings = findings;
         dropped = new DroppedParts(history);
+        leavers = history.commits().stream().filter(Commit::leavesOut).toList();
         plant = new ReplayedPlant(history);
     }
 
@@ -96,6 +98,9 @@ final class ThenOrder {
             spent.add(attempt.bag());
         }
         Attempt.Stage follows = attempt.follows();
+        if (follows != null && follows.isDelivery()) {
+            return;
+        }
         if (follows != null && !origins.containsKey(follows.txn())) {
             findings.add(attempt.txn() + " follows something that is not a commit with then", attempt);
         } else if (follows != null && !attempt.committed()) {
@@ -108,11 +113,14 @@ final class ThenOrder {
         commit.followUps().stream()
                 .filter(followUp ->
                         !history.isSent(commit, followUp.attempt().ops().get(0)))
-                .forEach(followUp -> followUp.ops().stream()
-                        .filter(op -> !op.preempts()
-                                && (op.writes() || commit.course().proofs().isEmpty()))
+                .forEach(followUp -> Stream.concat(
+                                followUp.ops().stream(),
+                                followUp.attempt().ops().stream().filter(RecordedOp::isOwed))
+                        .filter(op -> !op.preempts() && (op.writes() || commit.course().proofs().isEmpty()))
                         .forEach(op -> unclaimed.add(write(followUp, op))));
-        long overUs = commit.parts().stream().mapToLong(this::appliedUs).reduce(commit.decidedUs(), Math::max);
+        long overUs = commit.parts().stream()
+                .mapToLong(part -> passedUs(part.ops(), commit, appliedUs(part)))
+                .reduce(commit.decidedUs(), Math::max);
         overUs = Math.max(overUs, overUs(commit, RecordedOp.TO_OTHER_SITE, commit.decidedUs(), unclaimed));
         for (int stage = 1; stage <= Limits.STAGES; stage++) {
             overUs = Math.max(overUs, arrivedUs(commit, stage - 1));
@@ -140,7 +148,7 @@ final class ThenOrder {
                         .orElse(null);
                 unclaimed.remove(carried);
                 boolean isGivenUp = carried == null && commit.course().givenUpUs(stage) < Spans.FOREVER_US;
-                fates.add(new Fate(op, carried, isGivenUp ? null : superseder(op, carried)));
+                fates.add(new Fate(op, carried, isGivenUp ? null : superseder(commit, op, carried)));
             }
         }
         List<Halt> halts = stage == RecordedOp.TO_OTHER_SITE ? List.of() : halts(commit, fates);
@@ -205,14 +213,14 @@ final class ThenOrder {
         Write carried = fate.carried;
         Write superseder = fate.superseder;
         if (history.device(op.bag()) != null
+                && op.leftOut() == null
                 && !lockers.contains(List.of(op.bag(), commit.attempt().txn()))) {
             findings.add(op.bag() + " never voted on what was promised to it", commit.attempt());
         }
         if (superseder != null) {
             judgeSuperseded(commit, op, superseder, carried);
-            return isCountered(commit, op, superseder)
-                    ? Math.max(appliedUs(superseder), acknowledgedUs(commit, superseder))
-                    : appliedUs(superseder);
+            long doneUs = passedUs(List.of(op), superseder.commit, appliedUs(superseder));
+            return isCountered(commit, op, superseder) ? Math.max(doneUs, acknowledgedUs(commit, superseder)) : doneUs;
         }
         if (carried != null && carried.commit.decidedUs() + history.slackUs() < openUs) {
             findings.add(
@@ -229,7 +237,18 @@ final class ThenOrder {
         if (isLateBetween(halts, commit, op, Math.max(openUs, commit.course().chosenUs(op.stage())), untilUs)) {
             findings.add(op.bag() + " waited long after the earlier stages were applied", commit.attempt());
         }
-        return carried == null ? Spans.FOREVER_US : appliedUs(carried);
+        return carried == null ? Spans.FOREVER_US : passedUs(List.of(op), carried.commit, appliedUs(carried));
+    }
+
+    /** When later stages stop waiting for these ops of one device, which the commit has sent: once they are applied, or may be left behind. */
+    private long passedUs(List<RecordedOp> ops, Commit sender, long appliedUs) {
+        String device = ops.get(0).bag();
+        boolean areAble = ops.stream().allMatch(op -> op.ifAble() || op.preempts() || !op.writes());
+        return (areAble ? history.absences().of(device) : history.absences().waived(device))
+                .spans().stream()
+                        .filter(away -> away.toUs() >= sender.decidedUs() - history.slackUs())
+                        .mapToLong(away -> Math.max(away.fromUs(), sender.decidedUs()))
+                        .reduce(appliedUs, Math::min);
     }
 
     private void judgeHalted(Commit commit, Write carried, List<Halt> halts) {
@@ -294,21 +313,45 @@ final class ThenOrder {
         }
     }
 
-    /** The last word on the op's place in the first part that was decided after it and reached the device before its follow-up. */
-    private @Nullable Write superseder(RecordedOp op, @Nullable Write carried) {
+    /**
+     * The last word on the op's place in the first part that was decided after it and reached the device before its follow-up. A command
+     * that was left out counts too, if it has another value.
+     */
+    private @Nullable Write superseder(Commit commit, RecordedOp op, @Nullable Write carried) {
         BagHistory bag = history.bag(op.bag());
         if (bag == null || bag.device() == null || bag.device().role(op.tuple()) != Point.Role.ACTUATOR) {
             return null;
         }
-        return bag.uses().stream()
-                .filter(use -> use.op().number() > op.number()
-                        && (carried == null || use.op().number() < carried.op.number()))
+        double promised = turn(commit, op);
+        double until = carried == null ? Double.MAX_VALUE : turn(carried.commit, carried.op);
+        Stream<BagHistory.Use> leftOut = leavers.stream()
+                .flatMap(leaver -> leaver.attempt().ops().stream().map(other -> new BagHistory.Use(leaver, other)))
+                .filter(use -> use.op().isOwed()
+                        && use.op().bag().equals(op.bag())
+                        && !Objects.equals(use.op().tuple(), op.tuple()));
+        return Stream.concat(bag.uses().stream(), leftOut)
+                .filter(use -> turn(use.commit(), use.op()) > promised && turn(use.commit(), use.op()) < until)
                 .filter(use -> use.op().writes() && place(use.op()).equals(place(op)))
                 .filter(use -> !Owners.TIME_IS_UP.equals(use.commit().attempt().rule()))
                 .map(use -> write(use.commit(), use.op()))
-                .filter(write -> write.decidedUnder > op.number())
-                .reduce((earlier, later) -> later.op.number() <= earlier.op.number() ? later : earlier)
+                .filter(write -> write.decidedUnder > promised)
+                .reduce((earlier, later) ->
+                        turn(later.commit, later.op) <= turn(earlier.commit, earlier.op) ? later : earlier)
                 .orElse(null);
+    }
+
+    /** The op's place in its device's order. That is its part's number, and for one that was left out lies between two of those. */
+    private double turn(Commit commit, RecordedOp op) {
+        if (op.leftOut() == null) {
+            return op.number();
+        }
+        return history.commits().subList(0, commit.index()).stream()
+                        .flatMap(earlier -> earlier.attempt().ops().stream())
+                        .filter(earlier -> earlier.bag().equals(op.bag()))
+                        .mapToLong(RecordedOp::number)
+                        .max()
+                        .orElse(0)
+                + (commit.index() + 1.0) / (history.commits().size() + 1);
     }
 
     /** A hold, an interlock or a device that refuses holds its whole stage up, but only for as long as it stands. */
@@ -353,11 +396,10 @@ final class ThenOrder {
     }
 
     private Write write(Commit commit, RecordedOp op) {
-        Attempt.Stage follows = commit.attempt().follows();
-        Commit origin = follows == null ? commit : origins.getOrDefault(follows.txn(), commit);
-        long under = origin.attempt().ops().stream()
+        Commit origin = commit.origin();
+        double under = origin.attempt().ops().stream()
                 .filter(first -> first.bag().equals(op.bag()))
-                .mapToLong(RecordedOp::number)
+                .mapToDouble(first -> turn(origin, first))
                 .findFirst()
                 .orElse(0);
         return new Write(commit, op, origin, under);

@@ -60,7 +60,9 @@ final class TrueHealth {
 
     static boolean mayShow(Outages outages, DeviceHistory device, Fitness fitness, long fromUs, long toUs) {
         if (device.spec().outOfService() || fitness == Fitness.OUT_OF_SERVICE) {
-            return device.spec().outOfService() && fitness == Fitness.OUT_OF_SERVICE;
+            return fitness == Fitness.OUT_OF_SERVICE
+                    && (device.spec().outOfService()
+                            || outages.on(device, "out-of-service").touches(fromUs - Times.SECOND_US, toUs));
         }
         if (fitness == Fitness.SILENT || fitness == Fitness.UNREACHABLE) {
             return true;

@@ -56,7 +56,9 @@ final class WholeInThePlant {
                 continue;
             }
             HoldStack.Hold mask = ReplayedPlant.isLastWord(part.ops(), op) ? mask(op, origin, states) : null;
-            if (mask != null && candidates.stream().allMatch(source -> mustMove(source, part.commit(), op))) {
+            if (mask != null
+                    && !part.commit().isDelivery()
+                    && candidates.stream().allMatch(source -> mustMove(source, part.commit(), op))) {
                 report(
                         part,
                         "was commanded to " + op.tuple() + " along with other changes, and stayed held at "

@@ -41,6 +41,7 @@ final class WholeStages {
         List<RecordedOp> ops = origin.attempt().ops();
         for (RecordedOp promised : ops) {
             if (promised.stage() == 0
+                    || wasLeftOut(origin, promised)
                     || promised.preempts()
                     || !(plant.isCommand(promised) || promised.claim() != null)
                     || !ReplayedPlant.isLastWord(ops, promised)) {
@@ -72,6 +73,15 @@ final class WholeStages {
                 }
             }
         }
+    }
+
+    /** {@link LeftOutKept} judges such a command. */
+    private static boolean wasLeftOut(Commit origin, RecordedOp promised) {
+        return promised.isOwed()
+                || origin.followUps().stream()
+                        .filter(followUp -> followUp.stage() == promised.stage())
+                        .flatMap(followUp -> followUp.attempt().ops().stream())
+                        .anyMatch(op -> op.isOwed() && op.bag().equals(promised.bag()));
     }
 
     /** Some of a stage went ahead without this op, as it may if the op's device is merely dead. */

@@ -29,8 +29,10 @@ public final class Commit {
         this.attempt = attempt;
         this.index = index;
         this.home = home;
-        promisedOps = (int) attempt.ops().stream().filter(op -> op.stage() > 0).count();
-        ops = promisedOps == 0 && withheld.isEmpty()
+        promisedOps = (int) attempt.ops().stream()
+                .filter(op -> op.stage() > 0 && !op.isOwed())
+                .count();
+        ops = promisedOps == 0 && withheld.isEmpty() && !leavesOut()
                 ? attempt.ops()
                 : attempt.ops().stream()
                         .filter(op -> op.stage() == 0 && (attempt.follows() == null || !withheld.contains(op.bag())))
@@ -86,7 +88,24 @@ public final class Commit {
 
     void follow(Commit promiser) {
         origin = promiser;
-        promiser.followUps.add(this);
+        if (!isDelivery()) {
+            promiser.followUps.add(this);
+        }
+    }
+
+    /** Whether it has left a command out in its turn. */
+    public boolean leavesOut() {
+        return attempt.ops().stream().anyMatch(RecordedOp::isOwed);
+    }
+
+    /** Whether it delivers what was left out. It then has an origin, but is not among that one's follow-ups. */
+    public boolean isDelivery() {
+        return attempt.follows() != null && attempt.follows().isDelivery();
+    }
+
+    /** How often {@code then} stands above the lines that it carries out or delivers. */
+    public int writtenStage() {
+        return stage() % RecordedOp.TO_OTHER_SITE;
     }
 
     /** Of a commit that {@linkplain #promisedOps promises} something. */
@@ -109,6 +128,7 @@ public final class Commit {
     /** Whether all that it decided was applied, none of it being superseded. */
     public boolean isFullyApplied() {
         return (withheld.isEmpty() || attempt.follows() == null)
+                && !leavesOut()
                 && followUps.stream()
                                 .flatMap(followUp -> followUp.ops.stream())
                                 .filter(op -> !op.preempts())

@@ -49,6 +49,7 @@ public final class History {
     private final RunRecord record;
     private final long slackUs;
     private final Outages outages;
+    private final Absences absences;
     private final List<Commit> commits = new ArrayList<>();
     private final List<TimedStage> timedStages = new ArrayList<>();
     private final Map<CommittedPart, TimedStage> stagesByPart = new HashMap<>();
@@ -71,7 +72,11 @@ public final class History {
     public History(Scenario scenario, RunRecord record) {
         this.scenario = scenario;
         this.slackUs = record.uncertaintyUs() + (record.run().mode().equals(SIMULATED) ? 0 : PROCESS_SLACK_US);
-        this.outages = new Outages(scenario, record.faults());
+        this.absences = new Absences(record.extras(RecordLine.Health.class));
+        this.outages = new Outages(
+                scenario,
+                Stream.concat(record.faults().stream(), absences.asFaults().stream())
+                        .toList());
         scenario.site().rules().forEach(rule -> rules.put(rule.name(), rule.runnable()));
         scenario.requests().stream()
                 .filter(request -> RuleText.isAcrossSites(request.ops()))
@@ -134,6 +139,10 @@ public final class History {
 
     public RunRecord record() {
         return record;
+    }
+
+    public Absences absences() {
+        return absences;
     }
 
     public Outages outages() {
@@ -385,7 +394,9 @@ public final class History {
                         op.pattern(),
                         op.number(),
                         op.claim(),
-                        RecordedOp.TO_OTHER_SITE));
+                        RecordedOp.TO_OTHER_SITE,
+                        op.ifAble(),
+                        null));
             }
         }
         return new Attempt(
@@ -406,7 +417,7 @@ public final class History {
     private void linkFollowUps() {
         Map<String, Commit> staged = new HashMap<>();
         commits.stream()
-                .filter(commit -> commit.promisedOps() > 0)
+                .filter(commit -> commit.promisedOps() > 0 || commit.leavesOut())
                 .forEach(commit -> staged.put(commit.attempt().txn(), commit));
         for (Commit commit : commits) {
             Attempt.Stage follows = commit.attempt().follows();

@@ -110,7 +110,7 @@ public final class Outages {
         Spans all = sites.of(participants.stream().map(device -> device.spec().building()));
         for (DeviceHistory device : participants) {
             all = all.union(of(device))
-                    .union(struck(FaultLine.Target.DEVICE, device.name(), "override", "fault"))
+                    .union(struck(FaultLine.Target.DEVICE, device.name(), "override", "fault", "out-of-service"))
                     .union(device.broken());
         }
         return all;

@@ -61,7 +61,9 @@ public final class RdCommand implements Callable<Integer> {
             output.progress(name + " shows " + bag.health()
                     + (bag.health().equals("override")
                             ? "; 'rouse hand-back " + name + "' writes it what is commanded."
-                            : bag.standing().isEmpty() ? ", so where its outputs stand is not known." : "."));
+                            : bag.health().equals("out-of-service")
+                                    ? "; 'rouse why " + name + "' says why."
+                                    : bag.standing().isEmpty() ? ", so where its outputs stand is not known." : "."));
         }
         return pattern != null && shown == 0 ? Exit.FAILED : Exit.FINE;
     }
