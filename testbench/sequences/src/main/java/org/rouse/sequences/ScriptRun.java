@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.ServiceOrder;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
 import org.rouse.rules.Durations;
 import org.rouse.rules.Limits;
+import org.rouse.rules.Names;
 
 /** Plays one test on a site of its own, up to its first failure. */
 final class ScriptRun {
@@ -79,6 +81,25 @@ final class ScriptRun {
                 : null;
     }
 
+    private @Nullable String serve(TestStep.Serve step) {
+        for (String device : step.devices()) {
+            ServiceOrder.Builder order = ServiceOrder.newBuilder()
+                    .setDevice(device)
+                    .setForMs(step.isOut() ? StepReader.LONGEST.toMillis() : 0)
+                    .setLeaveOut(step.leaveOut())
+                    .setBy("an operator")
+                    .setWhy("a test")
+                    .setMayDisarm(true);
+            ShardReply reply = site.ask(
+                    site.building(Names.building(device)),
+                    ShardRequest.newBuilder().setService(order));
+            if (reply.hasMistake()) {
+                return reply.getMistake();
+            }
+        }
+        return null;
+    }
+
     /** Gives what went wrong, if anything did. */
     private @Nullable String act(TestScript.Written written, TestStep.@Nullable Expect refusal) {
         TestStep step = written.step();
@@ -87,6 +108,8 @@ final class ScriptRun {
             sense.devices().forEach(device -> site.device(device).sense(sense.point(), sense.value()));
         } else if (step instanceof TestStep.Become become) {
             become.devices().forEach(device -> site.setCondition(device, become.condition()));
+        } else if (step instanceof TestStep.Serve serve) {
+            return serve(serve);
         } else if (step instanceof TestStep.Send send) {
             return send(send, "line-" + written.line(), refusal);
         } else if (step instanceof TestStep.Wait wait) {

@@ -110,9 +110,13 @@ final class StepReader {
         if (state.first.equals("is") && (state.rest.equals("dead") || CONDITIONS.containsKey(state.rest))) {
             return new TestStep.Become(devices, CONDITIONS.get(state.rest));
         }
+        if (state.first.equals("is")
+                && List.of("in-service", "out-of-service", "left-out").contains(state.rest)) {
+            return new TestStep.Serve(devices, !state.rest.equals("in-service"), state.rest.equals("left-out"));
+        }
         if (!words.rest.startsWith("(")) {
             throw wrong(
-                    "after the device comes a tuple, or one of: is dead, is faulty, is overridden, is low-battery, is ok");
+                    "after the device comes a tuple, or one of: is dead, is faulty, is overridden, is low-battery, is ok, is out-of-service, is left-out, is in-service");
         }
         Pattern pattern = RuleText.parsePattern(words.rest);
         for (String device : devices) {

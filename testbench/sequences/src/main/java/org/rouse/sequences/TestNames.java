@@ -44,6 +44,7 @@ final class TestNames {
             "overflow",
             "hold-ended",
             "left-out",
+            "returned",
             "dropped",
             "exempted",
             "withheld",

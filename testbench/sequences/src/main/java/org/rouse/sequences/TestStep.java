@@ -18,6 +18,9 @@ sealed interface TestStep {
     /** A change of condition. Null is a loss of power. */
     record Become(List<String> devices, @Nullable BoardCondition condition) implements TestStep {}
 
+    /** An operator takes devices out of service for as long as a test can last, or puts them back. */
+    record Serve(List<String> devices, boolean isOut, boolean leaveOut) implements TestStep {}
+
     /** A person's transaction. With {@code resets}, the person names each latch that is in the way. */
     record Send(String building, Priority priority, String lines, boolean resets) implements TestStep {}
 

@@ -74,6 +74,10 @@ class SiteTestsTest {
                 "at 2:29 | expect no firing of count for 58s | expect firing of count within 1s",
                 "given c/room is dead | expect health ('c/room', 'ok') for 11m | expect alarm silent c/room within 2m",
                 "given a/fan is dead | put a/fan ('speed', 5) | expect refusal",
+                "given a/fan is dead | put a/fan ('speed', 5) if able; put c/fan ('speed', 6) | expect c/fan ('speed', 6) | expect alarm left-out a/fan"
+                        + " | wait 1d | given a/fan is ok | expect a/fan ('speed', 5) within 10s | expect no alarm within 10s",
+                "given a/fan is out-of-service | put a/fan ('speed', 5) | expect refusal | given a/fan is left-out | put a/fan ('speed', 6)"
+                        + " | expect a/fan ('speed', 0) for 1d | given a/fan is in-service | expect a/fan ('speed', 6) within 2s",
                 "priority safety put a/fan ('speed', 1) | priority manual put a/fan ('speed', 5) | expect refusal",
                 "priority safety put a/fan ('speed', 1) | given a/room ('temp', 26) | expect alarm latched a/fan within 10s"
                         + " | priority manual resetting put a/fan ('speed', 5) | expect no refusal | expect a/fan ('speed', 80) within 10s",

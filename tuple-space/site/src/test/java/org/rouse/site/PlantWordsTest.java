@@ -46,6 +46,22 @@ class PlantWordsTest {
     }
 
     @Test
+    void ifAbleIsKeptOnEachLineOfAGlobAndReadsBackTheSame() {
+        Rule rule = load(WHEN
+                        + "do;hold b1/fan-* (\"speed\", 1) if able under holds;then;release b1/fan-1 (\"speed\") as r if able;end")
+                .rules()
+                .get(0);
+
+        assertThat(RuleText.print(rule.actions())).isEqualTo("""
+                hold b1/fan-1 ("speed", 1) as r under holds if able
+                hold b1/fan-2 ("speed", 1) as r under holds if able
+                then
+                release b1/fan-1 ("speed") as r if able
+                """);
+        assertThat(RuleText.parseRule(RuleText.print(rule))).isEqualTo(rule);
+    }
+
+    @Test
     void aPointThatTwoPrioritiesPutIsListedAndOneThatIsHeldIsNot() {
         String rules = WHEN + "do;put b1/fan-1 (\"speed\", 1);hold b1/fan-2 (\"speed\", 1);end\n"
                 + "rule s;when;rd b1/fan-2 (\"speed\", 1);do;put b1/fan-* (\"speed\", 2);end";
@@ -62,6 +78,10 @@ class PlantWordsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             hold b1/fan-1 ("speed", 1);do;end              | hold cannot stand in when
             do;put b1/log (1) under holds;end              | is for a line that commands an actuator
+            do;put b1/log (1) if able;end                  | if able is for an actuator
+            do;rd b1/fan-1 ("speed", 1) if able;end        | write rd any or an or line
+            do;hold b1/fan-1 ("speed", 1) for 5s if able;end | a timed hold cannot wait
+            do;put b1/fan-1 ("speed", 1) able;end          | 0) if able
             do;put b1/fan-1 ("speed", 1) under hold;end    | expected 'holds'
             do;hold b1/log ("speed", 1);end                | this is not a device
             do;hold b1/door ("badge", 1);end               | are for actuators

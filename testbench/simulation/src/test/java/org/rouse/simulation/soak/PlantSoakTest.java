@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.rouse.simulation.plant.AbsentDevices;
 import org.rouse.simulation.plant.PlantTrial;
 
 class PlantSoakTest {
@@ -13,9 +14,22 @@ class PlantSoakTest {
 
     @Test
     void everyPromiseHoldsWhereLoopsStagesHoldsAndSafetyCommandsShareOutputs() {
+        sweep(LongStream.rangeClosed(1, SEEDS), SEEDS);
+    }
+
+    @Test
+    void everyPromiseHoldsWhereDevicesAreLeftOutAndTakenOutOfService() {
+        sweep(
+                LongStream.iterate(AbsentDevices.FIRST_SEED, seed -> seed + 1)
+                        .filter(AbsentDevices::areIn)
+                        .limit(SEEDS / 3),
+                SEEDS / 3);
+    }
+
+    private static void sweep(LongStream seeds, int count) {
         List<String> failures = new ArrayList<>();
         Sweep.Totals totals = Sweep.run(
-                LongStream.rangeClosed(1, SEEDS),
+                seeds,
                 Runtime.getRuntime().availableProcessors(),
                 seed -> Soak.runPlant(seed, null),
                 verdict -> verdict.failures().stream()
@@ -24,8 +38,8 @@ class PlantSoakTest {
                                 failures.add("rouse soak --plant --from " + verdict.seed() + ": " + failure)));
 
         assertThat(failures).isEmpty();
-        assertThat(totals.commits()).isGreaterThan(SEEDS);
-        assertThat(totals.faults()).isGreaterThan(SEEDS);
+        assertThat(totals.commits()).isGreaterThan(count);
+        assertThat(totals.faults()).isGreaterThan(count);
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.rouse.cli.site;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.rouse.rules.AbleLines;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
@@ -18,8 +19,9 @@ import org.rouse.tuples.Value;
  *
  * @param waiting those that do not commit while a hold would mask one of their commands
  * @param ending those whose {@code safety} puts end lower holds
+ * @param leavingOut those that go ahead without an absent device
  */
-record HoldOutlook(List<String> waiting, List<String> ending) {
+record HoldOutlook(List<String> waiting, List<String> ending, List<String> leavingOut) {
     static HoldOutlook of(Site site) {
         return new HoldOutlook(
                 names(site, rule -> rule.courses().stream().anyMatch(course -> mayWait(site, rule, course))),
@@ -27,9 +29,9 @@ record HoldOutlook(List<String> waiting, List<String> ending) {
                         site,
                         rule -> rule.priority() == Priority.SAFETY
                                 && rule.lines().stream()
-                                        .anyMatch(line -> line instanceof Line.Put put
-                                                && !put.claims()
-                                                && canBeHeld(site, put))));
+                                        .anyMatch(line ->
+                                                line instanceof Line.Put put && !put.claims() && canBeHeld(site, put))),
+                names(site, rule -> AbleLines.areIn(rule.lines())));
     }
 
     private static List<String> names(Site site, Predicate<Rule> chosen) {

@@ -211,6 +211,7 @@ public final class PlanCommand implements Callable<Integer> {
                 "rule",
                 holds.waiting());
         list(lines, "Ends the lower holds on what it puts", "rule", holds.ending());
+        list(lines, "Goes ahead without an absent device, where its line says 'if able'", "rule", holds.leavingOut());
     }
 
     private static void describe(List<String> lines, LatchOutlook latches) {
