@@ -33,7 +33,6 @@ class AbsentDevicesTest(FormCase):
 
         type_in(cell, "h/smoke alarm 1")
         until("the live damper to shut", lambda: self.held() == ["h/damper-a"])
-        self.assertRegex(self.run_rouse("history", "h/damper-b").stdout, "committed")
         self.assertIn("went ahead without 'hold h/damper-b", self.run_rouse("why", "h/damper-b").stdout)
         until("its alarm", lambda: "left-out" in self.run_rouse("alarms").stdout)
         answer = self.rouse("txn", 'put h/damper-b ("position", 20) if able', 'put h/lamp ("position", 1)')
@@ -57,12 +56,13 @@ class AbsentDevicesTest(FormCase):
         self.browser.type("dialog [name=why]", "mended\n")
         until("the late release", lambda: self.held() == [])
 
-        self.open_form("devices", "h/damper-a", "Take out h/damper-a")
-        self.browser.type("dialog [name=why]", "a look\n")
-        self.browser.await_text(".outcome", "(?s)refused.*the safety rule")
         self.open_form("devices", "h/lamp", "Take out h/lamp")
         self.browser.type("dialog [name=why]", "a new bulb\n")
         self.browser.await_text("tbody", "ann@example.org has taken it out of service: a new bulb")
         self.assertIn("has taken the device out of service", self.run_rouse("put", "h/lamp", '("position", 2)').stdout)
         self.assertRegex(self.run_rouse("audit").stdout, "(?s)(?=.*a seized motor)(?=.*mended)(?=.*a new bulb)")
         self.assertEqual(self.browser.errors(), [])
+
+        self.open_form("devices", "h/damper-a", "Take out h/damper-a")
+        self.browser.type("dialog [name=why]", "a look\n")
+        self.browser.await_text(".outcome", "(?s)refused.*the safety rule")

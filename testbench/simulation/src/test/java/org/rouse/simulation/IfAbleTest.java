@@ -5,10 +5,15 @@ import static org.rouse.messages.proto.Urgency.MANUAL;
 import static org.rouse.messages.proto.Urgency.NORMAL;
 import static org.rouse.messages.proto.Urgency.SAFETY;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
@@ -16,7 +21,9 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
 
 /** A command that says {@code if able} lets the rest go ahead without its device, and is delivered when that returns. */
@@ -58,6 +65,23 @@ class IfAbleTest {
         site.pass(5);
 
         assertThat(site.moves("b1/lamp")).containsExactly("(\"on\", 1)");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DEVICE, b2/valve, 16", "GATEWAY, b2/gw, 22"})
+    void aRuleGoesAheadWithoutASleeperOrACellThatHasJustDied(
+            Target target, String name, int withinS, @TempDir Path folder) throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.apply(shop.edited("put b1/purges (1)", "put b2/valve (\"open\", 1) if able; put b1/fan (\"speed\", 80)"));
+        shop.campus.fault(target, name, Action.KILL, true);
+
+        shop.sample("b1/co2", "ppm", 1500);
+        shop.pass(withinS);
+
+        assertThat(shop.moves()).contains("b1/fan 80");
+        shop.campus.fault(target, name, Action.KILL, false);
+        shop.pass(60);
+        assertThat(shop.moves()).containsOnlyOnce("b2/valve 1");
     }
 
     @ParameterizedTest
@@ -147,6 +171,19 @@ class IfAbleTest {
         revive("b1/damper");
 
         assertThat(site.moves("b1/damper")).endsWith("(\"open\", 2)").hasSize(wasDelivered ? 2 : 1);
+    }
+
+    @Test
+    void aLateSafetyPutDoesNotTakeTheLatchFromANewerOne() {
+        kill("b1/damper");
+        commit(SAFETY, "put b1/damper (\"open\", 7) if able");
+        CompletableFuture<ShardReply> newer = site.send("b1", "newer", SAFETY, "put b1/damper (\"open\", 7)");
+
+        site.device("b1/damper", Action.JAM, false);
+        Decision second = site.await(newer).getAnswer().getDecision();
+        site.pass(10);
+
+        assertThat(submit(NORMAL, BOTH).getLatchedByList()).containsExactly(second.getTxn());
     }
 
     @Test

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ import org.rouse.shard.proto.Diagnosed;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
+import org.rouse.shard.state.LeftOut;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 
@@ -135,6 +137,13 @@ public final class HealthBag implements Cells.Listener {
             beginSweep();
         }
         sweepSome();
+        // No gateway tells of a silence that the leader has found by itself, in a device's windows.
+        for (String name : List.copyOf(devices.silentSince().keySet())) {
+            DeviceSpec device = context.plan().devices().get(name);
+            if (device != null && !device.getOnDemand() && LeftOut.absence(context.state(), name) == null) {
+                review(device);
+            }
+        }
         silentDevices.tick();
         context.ticker().within(unswept.hasNext() ? 0 : sweptUs + SWEEP_EVERY_US - context.steadyUs());
     }

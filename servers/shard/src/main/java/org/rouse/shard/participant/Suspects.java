@@ -212,7 +212,9 @@ final class Suspects {
         long probe(Branch branch) {
             // An edit may have given the name to another unit, or to none.
             DeviceSpec present = context.plan().devices().get(bag);
-            if (ifAble && LeftOut.absence(context.state(), bag) != null) {
+            if (ifAble
+                    ? LeftOut.absence(context.state(), bag) != null
+                    : context.state().serviceMarks().leavesOut(bag)) {
                 signUs = failedUs;
                 doubted = false;
             } else if (present != null && reach.seekIfAbsent(present, branch.urgency)) {

@@ -40,6 +40,9 @@ public final class Latches {
             boolean counts =
                     isSafety && state.plan.role(op.getBag(), Protos.tuple(given.getTuple())) == PointSpec.Role.ACTUATOR;
             device.change(Ops.point(op), output -> output.afterCommand(given, counts, latches));
+            if (counts) {
+                LeftOut.afterSafetyCommand(state, op, given.getRule(), txn, follows);
+            }
         }
     }
 

@@ -1,10 +1,14 @@
 package org.rouse.shard.state;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Stage;
+import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.AbleLines;
@@ -89,14 +93,67 @@ public final class LeftOut {
         return Ops.replaces(write, owed) && !(sameValueStays && isSameValue(write, owed));
     }
 
-    /** Whether a new left-out {@code safety} put of this rule leaves an older left-out op pointless: a lower hold, or the rule's own put. */
-    static boolean ends(Op put, String rule, Op owed, StagedPart part) {
-        return put.getVerb() == Verb.PUT
-                && is(part)
-                && Ops.point(put).equals(Ops.point(owed))
-                && (owed.getVerb() == Verb.HOLD
-                        ? owed.getPriority() != Urgency.SAFETY
-                        : owed.getVerb() == Verb.PUT && part.getSafetyRule().equals(rule));
+    /** Keeps what a commit has left out in its turn. What a follow-up leaves out stays its commit's, and keeps its place among the device's parts. */
+    static void keep(
+            ShardState state,
+            TxnId txn,
+            @Nullable Stage follows,
+            List<Op> ops,
+            Urgency urgency,
+            String rule,
+            long steadyUs) {
+        if (!Lists.any(ops, op -> AbleLines.isOwed(op.getStage()))) {
+            return;
+        }
+        Map<String, List<Op>> byDevice = ops.stream()
+                .filter(op -> AbleLines.isOwed(op.getStage()) && state.plan.owns(op.getBag()))
+                .collect(Collectors.groupingBy(Op::getBag, LinkedHashMap::new, Collectors.toList()));
+        byDevice.forEach((device, left) -> {
+            StagedPart former = state.staged.on(device).stream()
+                    .filter(part -> part.getStage().equals(follows))
+                    .findAny()
+                    .orElse(StagedPart.newBuilder()
+                            .setStage(Stage.newBuilder().setTxn(txn))
+                            .setBag(device)
+                            .setSafetyRule(urgency == Urgency.SAFETY ? rule : "")
+                            .build());
+            for (Op op : left) {
+                state.staged.written(op, left, txn, follows);
+                if (urgency == Urgency.SAFETY) {
+                    afterSafetyCommand(state, op, former.getSafetyRule(), txn, follows);
+                }
+            }
+            state.unapplied.leftOut(former.getStage().getTxn(), StagedParts.nameInCommit(former));
+            state.staged.addLeftOut(
+                    StagedPart.newBuilder()
+                            .setStage(former.getStage().toBuilder()
+                                    .setNumber(AbleLines.owedStage(
+                                            former.getStage().getNumber())))
+                            .setBag(device)
+                            .addAllOps(left)
+                            .setUrgency(urgency)
+                            .setSafetyRule(former.getSafetyRule())
+                            .setCommittedAs(former.getCommittedAs())
+                            .setSinceSteadyUs(steadyUs)
+                            .build(),
+                    follows);
+        });
+    }
+
+    /** A {@code safety} put ends the older lower holds that are left out, and its own source's put, whose latch would take the place of the new one. */
+    static void afterSafetyCommand(ShardState state, Op command, String rule, TxnId txn, @Nullable Stage follows) {
+        if (command.getVerb() == Verb.PUT) {
+            state.staged.supersede(
+                    command.getBag(),
+                    follows,
+                    (owed, part) -> is(part)
+                            && Ops.point(command).equals(Ops.point(owed))
+                            && (owed.getVerb() == Verb.HOLD
+                                    ? owed.getPriority() != Urgency.SAFETY
+                                    : owed.getVerb() == Verb.PUT
+                                            && part.getSafetyRule().equals(rule)),
+                    txn);
+        }
     }
 
     private static boolean isSameValue(Op one, Op other) {

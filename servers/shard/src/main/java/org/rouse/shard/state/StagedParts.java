@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -169,52 +170,28 @@ public final class StagedParts {
                                 && !(other.getBag().equals(op.getBag()) && Ops.replaces(other, op)));
     }
 
-    /** Keeps what a commit or a follow-up has left out in its turn. A follow-up's takes the place of the part that owed it. */
-    void leaveOut(TxnId txn, @Nullable Stage follows, List<Op> ops, Urgency urgency, String rule, long steadyUs) {
-        if (!Lists.any(ops, op -> AbleLines.isOwed(op.getStage()))) {
-            return;
+    /** Adds a part that is left out, in the place of that of this stage if the device has one. */
+    void addLeftOut(StagedPart part, @Nullable Stage former) {
+        List<StagedPart> parts = byBag.computeIfAbsent(part.getBag(), any -> new ArrayList<>(2));
+        parts.add(placeOf(parts, former), part);
+        leftOutDevices.add(part.getBag());
+        sweep(part.getBag());
+    }
+
+    /** Supersedes some ops of the device's parts: those before that of this stage, or else all. */
+    void supersede(String device, @Nullable Stage before, BiPredicate<Op, StagedPart> ended, TxnId by) {
+        List<StagedPart> parts = byBag.getOrDefault(device, List.of());
+        for (int index = placeOf(parts, before) - 1; index >= 0; index--) {
+            StagedPart part = parts.get(index);
+            parts.set(
+                    index,
+                    without(part, op -> ended.test(op, part), Protos.text(by)).build());
         }
-        Map<String, List<Op>> byDevice = new LinkedHashMap<>();
-        for (Op op : ops) {
-            if (AbleLines.isOwed(op.getStage()) && state.plan.owns(op.getBag())) {
-                byDevice.computeIfAbsent(op.getBag(), any -> new ArrayList<>()).add(op);
-            }
-        }
-        byDevice.forEach((device, left) -> {
-            left.forEach(op -> written(op, left, txn, follows));
-            List<StagedPart> parts = byBag.computeIfAbsent(device, any -> new ArrayList<>(2));
-            int place = (int) parts.stream()
-                    .takeWhile(part -> !part.getStage().equals(follows))
-                    .count();
-            StagedPart former = place < parts.size()
-                    ? parts.get(place)
-                    : StagedPart.newBuilder()
-                            .setStage(Stage.newBuilder().setTxn(txn))
-                            .setSafetyRule(urgency == Urgency.SAFETY ? rule : "")
-                            .build();
-            for (int index = 0; urgency == Urgency.SAFETY && index < place; index++) {
-                StagedPart older = parts.get(index);
-                Predicate<Op> ended =
-                        owed -> Lists.any(left, put -> LeftOut.ends(put, former.getSafetyRule(), owed, older));
-                parts.set(index, without(older, ended, Protos.text(txn)).build());
-            }
-            parts.add(
-                    place,
-                    StagedPart.newBuilder()
-                            .setStage(former.getStage().toBuilder()
-                                    .setNumber(AbleLines.owedStage(
-                                            former.getStage().getNumber())))
-                            .setBag(device)
-                            .addAllOps(left)
-                            .setUrgency(urgency)
-                            .setSafetyRule(former.getSafetyRule())
-                            .setCommittedAs(former.getCommittedAs())
-                            .setSinceSteadyUs(steadyUs)
-                            .build());
-            leftOutDevices.add(device);
-            state.unapplied.leftOut(former.getStage().getTxn(), nameInCommit(parts.get(place)));
-            sweep(device);
-        });
+    }
+
+    private static int placeOf(List<StagedPart> parts, @Nullable Stage stage) {
+        return (int)
+                parts.stream().takeWhile(part -> !part.getStage().equals(stage)).count();
     }
 
     void add(StagedPart part) {

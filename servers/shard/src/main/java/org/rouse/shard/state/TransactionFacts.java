@@ -87,7 +87,8 @@ final class TransactionFacts {
                     timings,
                     ops,
                     () -> commit(state, txn, follows, ops, decided.getUrgency(), decided.getSteadyUs(), supersedes));
-            state.staged.leaveOut(
+            LeftOut.keep(
+                    state,
                     txn,
                     follows,
                     ops,
@@ -183,7 +184,8 @@ final class TransactionFacts {
                     prepared.getSafetyRule(),
                     state.factVersion >= 5 ? decidedUs : resolved.getSteadyUs());
             state.spread.applied(prepared.getTxn(), resolved.getSpread());
-            state.staged.leaveOut(
+            LeftOut.keep(
+                    state,
                     prepared.getTxn(),
                     prepared.hasFollows() ? prepared.getFollows() : null,
                     ops,

@@ -129,7 +129,7 @@ final class LeftOutKept {
                 && HoldStack.priority(owed) != Priority.SAFETY;
     }
 
-    /** A {@code safety} put is replaced by its own source's next one that is left out, whatever the value. */
+    /** A {@code safety} put is replaced by its own source's next one, whatever the value. */
     private boolean isEndedAsOwnRule(Commit commit, RecordedOp owed) {
         return history.commits().stream()
                 .filter(other -> isNewer(other, commit) && sources.priority(other) == Priority.SAFETY)
@@ -137,7 +137,7 @@ final class LeftOutKept {
                         other.origin().attempt().rule(),
                         commit.origin().attempt().rule()))
                 .flatMap(other -> other.attempt().ops().stream())
-                .anyMatch(op -> op.isOwed() && ReplayedPlant.shareAPlace(op, owed));
+                .anyMatch(op -> (op.isOwed() || op.stage() == 0) && ReplayedPlant.shareAPlace(op, owed));
     }
 
     /** Only an interlock can keep it back from a device that has returned, and each attempt that one stops is on record. */

@@ -130,6 +130,7 @@ final class ReplayedPlant {
                 .filter(use -> !Owners.TIME_IS_UP.equals(use.commit().attempt().rule()))
                 .filter(use -> use.commit().origin().equals(origin)
                         ? use.commit().stage() == promised.stage()
+                                || use.commit().stage() == RecordedOp.OWED + promised.stage()
                         : history.surelyBefore(origin, use.commit().origin()))
                 .toList();
         return later.stream()

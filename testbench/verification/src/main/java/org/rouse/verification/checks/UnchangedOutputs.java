@@ -64,7 +64,9 @@ final class UnchangedOutputs {
     boolean isOwedAnother(Commit step, String device, Tuple value) {
         RecordedOp command = new RecordedOp(RecordedOp.Verb.PUT, device, value, 0, null, 0);
         return history.commits().stream()
-                .filter(origin -> origin.promisedOps() > 0 && !history.surelyBefore(step, origin))
+                .filter(origin -> (origin.promisedOps() > 0 || origin.leavesOut())
+                        && origin.attempt().follows() == null
+                        && !history.surelyBefore(step, origin))
                 .anyMatch(origin -> origin.attempt().ops().stream()
                         .filter(op ->
                                 op.stage() > 0 && ReplayedPlant.shareAPlace(op, command) && !value.equals(op.tuple()))
