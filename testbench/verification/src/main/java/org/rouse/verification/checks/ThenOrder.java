@@ -116,7 +116,8 @@ final class ThenOrder {
                 .forEach(followUp -> Stream.concat(
                                 followUp.ops().stream(),
                                 followUp.attempt().ops().stream().filter(RecordedOp::isOwed))
-                        .filter(op -> !op.preempts() && (op.writes() || commit.course().proofs().isEmpty()))
+                        .filter(op -> !op.preempts()
+                                && (op.writes() || commit.course().proofs().isEmpty()))
                         .forEach(op -> unclaimed.add(write(followUp, op))));
         long overUs = commit.parts().stream()
                 .mapToLong(part -> passedUs(part.ops(), commit, appliedUs(part)))
