@@ -11,6 +11,7 @@ import org.rouse.client.Hold;
 import org.rouse.rules.Durations;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
+import org.rouse.rules.Proofs;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.LoopTurns;
@@ -28,9 +29,16 @@ import org.rouse.tuples.Value;
  *
  * @param from the present command or the hold that it takes over from, if there is one
  * @param afterMs the rule's {@code when for}
+ * @param onlyIf what must become of the rule's proof, if the command depends on one
  */
 record OutputMove(
-        String rule, String device, String point, @Nullable String from, String to, long afterMs) {
+        String rule,
+        String device,
+        String point,
+        @Nullable String from,
+        String to,
+        long afterMs,
+        @Nullable String onlyIf) {
     static List<OutputMove> of(
             Site site, Rule written, Function<String, List<Tuple>> contents, Function<String, List<Hold>> holds) {
         Rule rule = written.runnable();
@@ -41,7 +49,8 @@ record OutputMove(
             if (Matcher.solve(lines, LoopTurns.supplied(rule, state, Value.of(0)), Forecast.bags(contents))
                     instanceof Matcher.Solution solution) {
                 return solution.effects().stream()
-                        .flatMap(effect -> of(site, rule, effect.eventual(), contents, holds.apply(effect.bag())))
+                        .flatMap(effect -> of(site, rule, effect.eventual(), contents, holds.apply(effect.bag()))
+                                .map(move -> move.onlyIf(condition(course, effect))))
                         .toList();
             }
         }
@@ -87,11 +96,27 @@ record OutputMove(
                         point.name(),
                         from,
                         to,
-                        rule.dwell().toMillis()));
+                        rule.dwell().toMillis(),
+                        null));
+    }
+
+    private static @Nullable String condition(List<Line> course, Effect effect) {
+        int stage = effect instanceof Effect.Later later ? later.stage() : 0;
+        if (Proofs.isWayOut(stage)) {
+            return "its proof fails";
+        }
+        return course.stream().anyMatch(line -> line instanceof Line.Proof && line.stage() <= stage)
+                ? "its proof comes"
+                : null;
+    }
+
+    private OutputMove onlyIf(@Nullable String condition) {
+        return new OutputMove(rule, device, point, from, to, afterMs, condition);
     }
 
     String sentence() {
         return point + " of " + device + (from == null ? "" : " from " + from) + " to " + to + ", by " + rule
-                + (afterMs == 0 ? "" : " after " + Durations.print(Duration.ofMillis(afterMs)));
+                + (afterMs == 0 ? "" : " after " + Durations.print(Duration.ofMillis(afterMs)))
+                + (onlyIf == null ? "" : ", if " + onlyIf);
     }
 }

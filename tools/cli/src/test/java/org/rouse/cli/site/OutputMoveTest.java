@@ -63,6 +63,18 @@ class OutputMoveTest {
                 .isEqualTo("v of h/fan from 0 to 30, by r");
     }
 
+    @Test
+    void aMoveThatDependsOnAProofSaysSo() {
+        Site after = site("rule r; when; rd h/s-1 ('v', 0); do; put h/fan ('v', 1);"
+                + " then when rd h/other ('v', 5) within 9s; put h/fan ('v', 2); else; put h/fan ('v', 3); end");
+
+        assertThat(moves(site(""), after, Map.of(), Map.of()).lines())
+                .containsExactly(
+                        "v of h/fan from 0 to 1, by r",
+                        "v of h/fan from 0 to 2, by r, if its proof comes",
+                        "v of h/fan from 0 to 3, by r, if its proof fails");
+    }
+
     private static String moves(Site before, Site after, Map<String, String> renames, Map<String, List<Hold>> holds) {
         Forecast forecast = Forecast.of(
                 after,
