@@ -467,7 +467,8 @@ paths:
   /v1/devices/out-of-service:
     post:
       operationId: outOfService
-      summary: Take a device out of service for for_ms, up to 90 days; without it, put it back. Needs the role operator, and admin or safety if a safety rule uses the device.
+      summary: Take a device out of service for for_ms, up to 90 days; without it, put it back. Needs the role operator.
+      description: A device that a safety rule uses can be taken out only by an admin, or by a token that may use the priority safety there.
       requestBody:
         required: true
         content:

@@ -75,7 +75,7 @@ class AccessTest extends ApiFixture {
                 guarded++;
             }
         }
-        assertThat(guarded).isEqualTo(56);
+        assertThat(guarded).isEqualTo(59);
         assertThat(cluster.asked).isEmpty();
     }
 

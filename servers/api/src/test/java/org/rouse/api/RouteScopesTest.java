@@ -47,6 +47,7 @@ class RouteScopesTest extends ApiFixture {
             POST /v1/alarms/shelve filtered {"building": "b2", "id": "1", "for_ms": 1}
             POST /v1/alarms/unshelve filtered {"building": "b2", "id": "1"}
             POST /v1/devices/hand-back filtered {"device": "b2/fan"}
+            POST /v1/devices/out-of-service filtered {"device": "b2/fan", "for_ms": 1000, "why": "a look"}
             GET /v1/transactions filtered ?key=k&building=b2
             GET /v1/bags/(?<bag>.+) filtered /log
             GET /v1/outcomes filtered ?building=b2
