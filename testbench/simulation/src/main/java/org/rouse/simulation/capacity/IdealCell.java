@@ -38,7 +38,7 @@ import org.rouse.tuples.Value;
 public final class IdealCell implements Session.Served {
     private static final long SOONEST_ANSWER_US = 20_000;
     private static final long LATEST_ANSWER_US = 50_000;
-    private static final long JOIN_AGAIN_US = 5_000_000;
+    private static final long REPEAT_EVERY_US = 5_000_000;
 
     private final String cell;
     private final Loop loop;
@@ -53,6 +53,7 @@ public final class IdealCell implements Session.Served {
         final DeviceSpec spec;
         int incarnation;
         long samples;
+        long samplesAtLastRepeat;
         long logged;
         long highestNumber;
         final ArrayDeque<GatewayItem.Builder> unlogged = new ArrayDeque<>(1);
@@ -71,6 +72,7 @@ public final class IdealCell implements Session.Served {
         this.random = random;
         this.committed = committed;
         session = new Session(building, this, Session.Wired.NONE, loop, transport, HighWaterMarks.inMemory(loop));
+        loop.after(REPEAT_EVERY_US, this::keepRepeating);
     }
 
     public void setMembers(List<String> members) {
@@ -143,18 +145,27 @@ public final class IdealCell implements Session.Served {
         roster.getMembersList().forEach(this::enrol);
         for (Unit unit : byName.values()) {
             unit.tentative.clear();
-            unit.unlogged.forEach(sample -> say(unit, sample));
+            repeat(unit, unit.samples);
         }
-        join();
     }
 
-    /** A busy leader drops joins. */
-    private void join() {
-        List<Unit> unwelcome =
-                byName.values().stream().filter(unit -> unit.incarnation == 0).toList();
-        unwelcome.forEach(unit -> say(unit, GatewayItem.newBuilder().setJoin(1)));
-        if (!unwelcome.isEmpty()) {
-            loop.after(JOIN_AGAIN_US, this::join);
+    /** A busy leader drops joins and samples, so devices repeat what has long been unanswered. */
+    private void keepRepeating() {
+        for (Unit unit : byName.values()) {
+            repeat(unit, unit.samplesAtLastRepeat);
+            unit.samplesAtLastRepeat = unit.samples;
+        }
+        loop.after(REPEAT_EVERY_US, this::keepRepeating);
+    }
+
+    private void repeat(Unit unit, long upToSample) {
+        if (unit.incarnation == 0) {
+            say(unit, GatewayItem.newBuilder().setJoin(1));
+        }
+        for (GatewayItem.Builder sample : unit.unlogged) {
+            if (sample.getSample().getNumber() <= upToSample) {
+                say(unit, sample);
+            }
         }
     }
 
@@ -190,7 +201,9 @@ public final class IdealCell implements Session.Served {
                     .setNumber(++unit.samples)
                     .setKind(Sample.Kind.BOOT)
                     .setValue(Protos.data(nameplate.toValue()));
-            answer(() -> say(unit, GatewayItem.newBuilder().setSample(boot)));
+            GatewayItem.Builder booted = GatewayItem.newBuilder().setSample(boot);
+            unit.unlogged.add(booted);
+            answer(() -> say(unit, booted));
         }
     }
 
