@@ -51,3 +51,8 @@ Six `missed` alarms stood for `safety` rules that served every event. Three said
 - The refusal of nodes older than 0.4.1.
 - Withheld parts on wired equipment, across a restore, or as the cluster version rises.
 - The edits under load were not run again after the fix for renamed rules.
+
+## Since then
+
+`--mixed` now asks for the order across rules only from cluster version 6 on, and for each rule's own order throughout. The drill `interlock-abroad` starts a pump from another building.
+It cannot delay the news between two shards, so it does not reach a breach between a decision and its news. A withheld part [now stays owed](bug-withheld-part-gives-its-event-back.md), with an alarm at once.
