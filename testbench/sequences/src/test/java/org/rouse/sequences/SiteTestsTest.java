@@ -63,6 +63,14 @@ class SiteTestsTest {
         }
     }
 
+    @Test
+    void aLabDoesWhatAnEngineerExpectsWhenPlantFailsOrAResetComesEarly() {
+        assertThat(SiteTests.run(Path.of("src/test/resources/surprises"), ""))
+                .hasSize(6)
+                .allSatisfy(outcome ->
+                        assertThat(outcome.passed()).as(outcome.text(true)).isTrue());
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

@@ -67,12 +67,12 @@ class FailSafeTest {
         return losses("lab-purge", "h/lab-1", loss -> {
             int second = loss.lost.equals("co2") ? END_S : 20;
             loss.stands("fan", 80, second);
-            loss.stands("damper-a", 100, second, "fan");
-            loss.stands("damper-b", 100, second, "fan");
+            loss.stands("damper-a", 100, second, "fan", "airflow");
+            loss.stands("damper-b", 100, second, "fan", "airflow");
             loss.plant.always(
                     "the fan runs while a damper is wide open",
                     now -> Math.max(now.of("damper-a"), now.of("damper-b")) < 100 || now.of("fan") == 80);
-            loss.isToldIfOneOf("co2", "fan", "damper-a", "damper-b");
+            loss.isToldIfOneOf("co2", "fan", "airflow", "damper-a", "damper-b");
         });
     }
 
