@@ -355,7 +355,7 @@ public final class StagedParts {
         Predicate<Op> homeless = op -> {
             PointSpec.Role role =
                     state.plan.role(op.getBag(), Protos.tuple(op.getEntry().getTuple()));
-            return op.getNumber() == 0 && !op.getIfAble()
+            return (op.getNumber() == 0 && !op.getIfAble())
                     ? !state.plan.stores().contains(op.getBag())
                     : role != PointSpec.Role.ACTUATOR && (role != PointSpec.Role.SLOT || op.getVerb() != Verb.PUT);
         };
