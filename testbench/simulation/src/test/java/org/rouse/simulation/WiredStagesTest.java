@@ -73,7 +73,8 @@ class WiredStagesTest {
         site.pass(1);
 
         assertThat(starts).containsExactly(1);
-        ShardReply fan = site.ask("b1", ShardRequest.newBuilder().setRead(ReadBag.newBuilder().setBag("b1/fan")));
+        ShardReply fan = site.ask(
+                "b1", ShardRequest.newBuilder().setRead(ReadBag.newBuilder().setBag("b1/fan")));
         assertThat(fan.getContents().getBags(0).getEntries(0).getId()).isEqualTo(DeviceTupleIds.put(1, 0));
     }
 
