@@ -51,6 +51,9 @@ final class Contact {
 
     private boolean awaitsOutcome;
 
+    /** When it last began to await an outcome. */
+    long lockedUs = LONG_AGO;
+
     /** The transaction that it was last asked for, or that its report most likely set off. */
     long transaction;
 
@@ -157,13 +160,25 @@ final class Contact {
         return nowUs + 2 * channel.timing().callUs() < outcomeSender.firstToldUs() + outcomeSender.ignoresCallsUs();
     }
 
-    /** One that hears calls goes on listening, since the gateway takes it to be within reach whenever it is not asleep. */
+    /** While another's window is awaited. One that hears calls goes on listening, since that wait may end at any moment. */
     boolean mayNap(long nowUs) {
-        return !peer.hearsCalls()
+        return !peer.hearsCalls() && isIdlyListening(nowUs);
+    }
+
+    boolean isIdlyListening(long nowUs) {
+        return peer.isServed()
                 && !peer.hasUnloggedSamples()
                 && !answerRequester.wantsVote()
                 && listensFromUs <= nowUs
                 && nowUs < listensUntilUs;
+    }
+
+    void nap(long untilUs, List<Contact> told) {
+        outcomeSender.nap(untilUs);
+        stir();
+        if (!told.contains(this)) {
+            told.add(this);
+        }
     }
 
     /** Whether it holds a lock that has no outcome yet. */

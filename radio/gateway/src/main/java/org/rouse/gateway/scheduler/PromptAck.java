@@ -10,7 +10,7 @@ import org.rouse.wire.Downlink;
  */
 final class PromptAck {
     /** The copies of more devices than this would queue behind each other for longer than a poll takes. */
-    private static final int MOST_DEVICES = 6;
+    static final int MOST_DEVICES = 6;
 
     private static final double ALL_COPIES_LOST = 0.05;
 

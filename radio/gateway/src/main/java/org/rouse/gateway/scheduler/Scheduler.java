@@ -33,6 +33,7 @@ public final class Scheduler implements RadioPolicy {
     private final Channel channel;
     private final Groups groups = new Groups();
     private final RightOfWay rightOfWay = new RightOfWay();
+    private final HeldNaps heldNaps = new HeldNaps();
     private final WakeCaller wakeCaller;
     private final Framer framer;
     private final Worklist worklist = new Worklist();
@@ -78,9 +79,11 @@ public final class Scheduler implements RadioPolicy {
         contact.changed();
         if (contact.awaitsOutcome() && !wasLocked) {
             locked.add(contact);
+            contact.lockedUs = loop.nowUs();
         } else if (wasLocked && !contact.awaitsOutcome()) {
             locked.remove(contact);
         }
+        heldNaps.note(contact);
         planSoon();
     }
 
@@ -171,6 +174,7 @@ public final class Scheduler implements RadioPolicy {
         channel.setAsked(asked, told);
         markCrowds();
         offerNaps(nowUs);
+        heldNaps.offer(locked, told, nowUs);
         rightOfWay.enforce(asked, told, channel.load(), nowUs);
         ShortWindows.clearChannel(asked, nowUs);
         if (channel.isReserved()) {
@@ -205,11 +209,7 @@ public final class Scheduler implements RadioPolicy {
         for (Contact contact : locked) {
             long napUs = Math.min(untilUs.getOrDefault(contact.transaction, nowUs) - nowUs, LONGEST_NAP_US);
             if (napUs > SHORTEST_NAP_US && contact.mayNap(nowUs)) {
-                contact.outcomeSender.nap(nowUs + napUs);
-                contact.stir();
-                if (!told.contains(contact)) {
-                    told.add(contact);
-                }
+                contact.nap(nowUs + napUs, told);
             }
         }
     }
