@@ -53,7 +53,17 @@ Not built: a device that listens and repeats until its gateway says "noted". On 
 
 That last column is from the prototype, which differs from what was built by 4 ms and 3 µC at the peak.
 
-POOLED
+On the twelve sites of the limit, which were not tuned to. Every check passed in the third row's runs, and the others were not verified.
+
+| | p50 | p99 | `purge` | µC |
+|---|---|---|---|---|
+| The plain peak | 61 | 236 | 254 | 921 |
+| Votes are kept, without `PromptAck` | 71 | 404 | 460 | 1,191 |
+| **With it** | **71** | **310** | **361** | **1,130** |
+| The target, which is for real processes; the limit | 80; 65 | 280; 252 | 340; 285 | 1,100 |
+
+**So the targets are missed even on the virtual clock,** by 30 ms and 30 µC. No timing of copies and polls that was tried moved the p99 further. What is left is the first stage's own tail and the
+airtime of a busy cell. Of the added charge, five sixths are the labs' actuators, which listen while they are held and send the copies.
 
 ## The fixed 250 ms
 
