@@ -144,7 +144,7 @@ public sealed interface Downlink {
 
     /**
      * The channel is swamped: leave this long after any frame before reporting unasked, and make no offers. It lapses after {@link
-     * #LASTS_SPACINGS} such times. Protocol 4 lacks it.
+     * #LASTS_SPACINGS} such times, or twice the longest. Protocol 4 lacks it.
      */
     record Spacing(int device, int ms) implements Downlink {
         public static final int MOST_MS = 3_000;

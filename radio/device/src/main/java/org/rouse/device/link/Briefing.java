@@ -47,7 +47,8 @@ final class Briefing {
 
     void space(Downlink.Spacing spacing) {
         spacingUs = spacing.ms() * Uptime.MS;
-        spacedUntilUs = board.uptimeUs() + Downlink.Spacing.LASTS_SPACINGS * spacingUs;
+        spacedUntilUs = board.uptimeUs()
+                + Math.min(Downlink.Spacing.LASTS_SPACINGS * spacingUs, 2L * Downlink.Spacing.MOST_MS * Uptime.MS);
     }
 
     /** How long after a frame the device must leave a swamped channel to others, or zero. */

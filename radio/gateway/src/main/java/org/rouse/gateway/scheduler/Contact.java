@@ -48,6 +48,7 @@ final class Contact {
     long reportedUs = LONG_AGO;
 
     boolean lacksSpacing;
+    boolean keepsReporting;
 
     private boolean awaitsOutcome;
 

@@ -11,6 +11,9 @@ import org.rouse.wire.Downlink;
  * one frame in thirty, with which it cannot answer them, and every other frame waits behind theirs at each hop. So once such reports
  * take more than their share, each of their senders is told the {@link Downlink.Spacing} at which all of them together keep to it.
  * The samples wait in flash meanwhile, and travel many to a frame.
+ *
+ * <p>Once most of the senders report only once, those no longer count. A busy cell's usual reports would otherwise keep the ration
+ * up long after its cause.
  */
 final class ReportRation {
     /** A report leads to about three more frames. */
@@ -34,13 +37,18 @@ final class ReportRation {
     void reported(Contact contact, long nowUs) {
         recentAirtimeUs = recentAirtimeUs * StrictMath.exp((double) (agedUs - nowUs) / MEMORY_US) + costUs(contact);
         agedUs = nowUs;
+        long sinceUs = nowUs - Math.max(COUNTS_FOR_SPACINGS * spacingUs, (long) MEMORY_US);
+        contact.keepsReporting = contact.reportedUs >= sinceUs;
         contact.reportedUs = nowUs;
         contact.lacksSpacing = true;
         if (!reporters.contains(contact)) {
             reporters.add(contact);
         }
-        long sinceUs = nowUs - Math.max(COUNTS_FOR_SPACINGS * spacingUs, (long) MEMORY_US);
         reporters.removeIf(other -> other.reportedUs < sinceUs);
+        if (spacingUs > MEMORY_US
+                && 2 * reporters.stream().filter(other -> other.keepsReporting).count() < reporters.size()) {
+            reporters.removeIf(other -> !other.keepsReporting);
+        }
         if (spacingUs > 0 || recentAirtimeUs > BEGINS_ABOVE * MEMORY_US) {
             double allUs = reporters.stream().mapToDouble(ReportRation::costUs).sum();
             spacingUs = allUs / SHARE < LEAST_SPACING_US ? 0 : (long) (allUs / SHARE);

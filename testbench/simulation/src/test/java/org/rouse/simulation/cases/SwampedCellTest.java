@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +64,29 @@ class SwampedCellTest {
         Played played = stage.fault("at: 24s, " + fault + ", for: 2s").play(70);
 
         assertThat(admitted(played)).isEqualTo(badges);
+    }
+
+    /** spacing-outlasts-a-blackout */
+    @Test
+    void aBusyCellIsServedAsUsualSoonAfterAllItsDevicesHaveBooted() {
+        SplittableRandom dice = new SplittableRandom(5);
+        stage.radio(5, "").rules(RULES.substring(0, RULES.indexOf("rule call")));
+        int doors = 65;
+        for (int door = 0; door < doors; door++) {
+            somewhere(dice).device("a/door-" + door + "/reader", "event", "");
+            somewhere(dice).actuators("a/door-" + door + "/latch");
+        }
+        for (long atMs = 25_100; atMs < 45_000; atMs += 125) {
+            String door = "a/door-" + badges * 7 % doors;
+            stage.sample(atMs, door + "/reader", ++badges, "admit:" + door);
+        }
+
+        Played played =
+                stage.fault("at: 20s, do: kill, target: device a/*/*, for: 5s").play(70);
+
+        assertThat(waitsMs(played, "admit").subList(64, badges))
+                .filteredOn(waitMs -> waitMs > 1_000)
+                .hasSizeLessThan(6);
     }
 
     private void swamp(long seed, String radio) {
