@@ -1,5 +1,7 @@
 package org.rouse.shard.home;
 
+import org.rouse.rules.AbleLines;
+import org.rouse.shard.state.Ops;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -70,7 +72,8 @@ public final class CommitNotifier {
                 Delivery.Builder delivery = decided.addDeliveriesBuilder()
                         .setTxn(txn)
                         .setBuilding(branch.building)
-                        .setToken(branch.token());
+                        .setToken(branch.token())
+                        .setFirstStage(context.clusterVersion() >= 6 ? firstStageOf(branch) : 0);
                 if (branch.progress.getAfterCount() > 0) {
                     delivery.addAllSpreads(unheardSpreadsBefore(branch))
                             .addAllOrigins(unheardOriginsBefore(branch))
@@ -85,6 +88,14 @@ public final class CommitNotifier {
             }
         }
         return decided.build();
+    }
+
+    private static int firstStageOf(BranchHandle branch) {
+        return branch.progress.getOpsList().stream()
+                .filter(Ops::writes)
+                .mapToInt(op -> AbleLines.isOwed(op.getStage()) ? 0 : op.getStage())
+                .min()
+                .orElse(0);
     }
 
     /** A shard takes the word of a commit for that of the branches before it, if theirs is lost. */
@@ -156,7 +167,7 @@ public final class CommitNotifier {
         int stage = context.state().staged().firstUnfinished(txn);
         boolean isWayOut = Proofs.isWayOut(stage);
         for (Delivery delivery : isWayOut ? List.<Delivery>of() : of(txn)) {
-            stage = Math.min(stage, delivery.getLast().getStage());
+            stage = Math.min(stage, StagedParts.firstUnfinished(delivery));
         }
         return stage;
     }
@@ -164,7 +175,7 @@ public final class CommitNotifier {
     /** Whether the open stage has parts in several buildings, so that this home carries it out for all of them. */
     boolean isShared(TxnId txn, int open) {
         long buildings = of(txn).stream()
-                        .filter(delivery -> delivery.getLast().getStage() == open)
+                        .filter(delivery -> StagedParts.firstUnfinished(delivery) == open)
                         .count()
                 + (context.state().staged().firstUnfinished(txn) == open ? 1 : 0)
                 + (context.state()
@@ -190,7 +201,7 @@ public final class CommitNotifier {
     void openNextStage(TxnId txn) {
         int open = openStage(txn);
         for (Delivery delivery : of(txn)) {
-            if (open > 0 && delivery.getLast().getStage() == open) {
+            if (open > 0 && StagedParts.firstUnfinished(delivery) == open) {
                 tell(delivery, peers::send);
             }
         }

@@ -283,7 +283,7 @@ public final class FollowUps {
     /** Returns false if some shard has yet to tell what it owes. */
     private boolean addPartsAbroad(TxnId txn, int stage, List<StagedPart> parts) {
         for (Delivery delivery : context.state().deliveries().getOrDefault(txn, List.of())) {
-            if (delivery.getLast().getStage() == stage) {
+            if (StagedParts.firstUnfinished(delivery) == stage) {
                 Told told = course(txn).abroad.get(delivery.getBuilding());
                 if (told == null || told.stage != stage) {
                     return false;

@@ -1,5 +1,6 @@
 package org.rouse.shard.state;
 
+import org.rouse.shard.proto.Delivery;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -116,6 +117,11 @@ public final class StagedParts {
             }
         }
         return first;
+    }
+
+    /** The same in another shard, as far as the home knows. */
+    public static int firstUnfinished(Delivery delivery) {
+        return delivery.hasLast() ? delivery.getLast().getStage() : delivery.getFirstStage();
     }
 
     /** Its bag may have been renamed since. */
@@ -415,7 +421,7 @@ public final class StagedParts {
     void heardOf(TxnId txn) {
         if (bagsByTxn.containsKey(txn)
                 || state.deliveries.getOrDefault(txn, List.of()).stream()
-                        .anyMatch(delivery -> delivery.getLast().getStage() > 0)) {
+                        .anyMatch(delivery -> firstUnfinished(delivery) > 0)) {
             changed.add(txn);
         }
     }
