@@ -11,13 +11,13 @@ the 30 s that bound every lock.
 | Separate rules that hand on a token | Possible already, but each is a decision of its own, so the fan can start although a damper is dead. |
 | **Release the later devices at the commit, keep their ops in the log, and carry each stage out with an ordinary local transaction** | Chosen. There is one path, and every run of it is the path that a failure takes. The device and the radio did not change, and every older check judges a follow-up at full strength. |
 
-The second option was not built, so its gain is not measured. The price of the fourth is that a later device's vote proves only
-that it was fit at the decision.
+The price of the fourth is that a later device's vote proves only that it was fit at the decision. It also doubled the campus's p99, so the
+second was later built on top of it: see [held-stages.md](held-stages.md).
 
 **What the first run showed.** The stages of `examples/hospital` were 1.3 to 1.5 s apart. A device lets its acknowledgement wait for
 a ride, to save a frame, and nothing had ever waited for one. Parts of a transaction with `then` now ask for it at once, which is
 the gateway's one line about stages. In `lab-purge` (two hops, 10% loss, seeds 1 to 9 of `rouse sim`) the second stage then acted 51 to
-74 ms after the first, which acted 61 to 105 ms after the reading. That is the most that keeping the locks could have saved.
+74 ms after the first, which acted 61 to 105 ms after the reading.
 
 **What the seeded simulation found.** One seed in 6,000 had a rule whose last stage set it off again. Its match ended between
 stages, which reset the count that throttles loops, so it ran four times a second for ever. And it starved everyone else of its

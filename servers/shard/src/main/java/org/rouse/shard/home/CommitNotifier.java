@@ -1,7 +1,5 @@
 package org.rouse.shard.home;
 
-import org.rouse.rules.AbleLines;
-import org.rouse.shard.state.Ops;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.rules.AbleLines;
 import org.rouse.rules.Proofs;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.ShardSender;
@@ -26,6 +25,7 @@ import org.rouse.shard.proto.SpreadCommit;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.proto.Timing;
 import org.rouse.shard.proto.WatchedWrite;
+import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.ProofWaits;
 import org.rouse.shard.state.StageTimings;
 import org.rouse.shard.state.StagedParts;

@@ -1,6 +1,5 @@
 package org.rouse.shard.state;
 
-import org.rouse.shard.proto.Delivery;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.AbleLines;
 import org.rouse.rules.RuleText;
+import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.proto.StagesDated;

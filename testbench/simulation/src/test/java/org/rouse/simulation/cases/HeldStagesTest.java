@@ -47,6 +47,50 @@ class HeldStagesTest {
         assertThat(StageVotes.of(stage.play(15).record())).isEqualTo(new StageVotes(40, 0));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "burst: 200ms\n"})
+    void farStagesKeepTheirOrderAndMostOfTheirVotes(String radio) {
+        Stage stage = new Stage(folder)
+                .radio(1, radio)
+                .allowanceUa(6_000)
+                .path(3, 0.2)
+                .device("a/button", "event", "")
+                .actuators("a/fan", "a/left", "a/right")
+                .rules("rule press; when; get a/button (\"v\", ?n); do; put a/fan (\"v\", ?n);"
+                        + " then; put a/left (\"v\", ?n); then; put a/right (\"v\", ?n); end");
+        IntStream.rangeClosed(1, 20).forEach(press -> stage.sample(press * 10_000L, "a/button", press, ""));
+
+        StageVotes votes = StageVotes.of(stage.play(220).record());
+
+        assertThat(votes.kept() + votes.afresh()).isEqualTo(40);
+        assertThat(votes.kept()).isGreaterThan(votes.afresh());
+    }
+
+    @Test
+    void theHomeWaitsForAShardWithLinesAboveAndBelow() {
+        Played played = new Stage(folder)
+                .device("a/button", "event", "")
+                .actuators("b/lamp", "a/far", "b/vent")
+                .rules("rule press; when; get a/button (\"v\", _); do;"
+                        + " put b/lamp (\"v\", 1); then; put a/far (\"v\", 1); then; put b/vent (\"v\", 1); end")
+                .fault("when: decided press, do: jam, target: device b/lamp, for: 1s")
+                .wireDelayMs(50)
+                .sample(3_000, "a/button", 1, "")
+                .play(15);
+
+        assertThat(first(played, "a/far", Event.ACT)).isGreaterThan(first(played, "b/lamp", Event.ACT));
+    }
+
+    @Test
+    void aStageThatHasToEndHoldsAsksAgain() {
+        Played played = lab(DAMPERS)
+                .request(5_000, "hold", COMFORT, "hold a/far (\"v\", 3)")
+                .request(7_000, "stop", SAFETY, "put a/fan (\"v\", 0); then; put a/far (\"v\", 9)")
+                .play(15);
+
+        assertThat(played.moves("a/far")).containsExactly(3L, 9L);
+    }
+
     @Test
     void onlyADeviceInTwoStagesIsAskedAgain() {
         Played played = lab("put a/fan (\"v\", 2); put a/left (\"v\", 1)").play(15);
@@ -77,7 +121,7 @@ class HeldStagesTest {
     @Test
     void aCommandToAnotherPointDoesNotWaitAndTheStageStaysWhole() {
         Played played = behindAFanThatHearsLate(1_000)
-                .withActuator("a/left", "lamp")
+                .withPoint("a/left", "lamp", "actuator")
                 .request(3_400, "lamp", COMFORT, "put a/left (\"lamp\", 7)")
                 .play(15);
 

@@ -150,11 +150,6 @@ final class Stage {
         return this;
     }
 
-    Stage withActuator(String device, String point) {
-        points.append(device + "," + point + ",actuator,number,,,0,\n");
-        return this;
-    }
-
     /** Gives the device a point whose events never expire. */
     Stage withEvent(String device, String point) {
         points.append(device + "," + point + ",event,number,,,,never\n");
