@@ -13,7 +13,7 @@ public final class EarlyOptions {
 
     private EarlyOptions() {}
 
-    /** @param gets how each line that takes an event begins */
+    /** The rules with their options. {@code gets} has how each line that takes an event begins. */
     public static String addedTo(String rules, List<String> gets) {
         SplittableRandom random = new SplittableRandom(rules.hashCode()).split();
         return WHEN.matcher(rules).replaceAll(found -> {
