@@ -25,6 +25,7 @@ import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
 import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Urgency;
@@ -730,6 +731,44 @@ class WiredFanTest {
         assertThat(decide("put b1/damper (\"position\", 50)").getOutcome()).isEqualTo(Outcome.COMMITTED);
         assertThat(decide("put b1/damper (\"position\", 0)").getDetail())
                 .contains("the interlock choked", "manual override");
+    }
+
+    @Test
+    void aFanInALaterStageIsStartedOnItsFirstVote() {
+        Decision commit = decide("put b1/damper (\"position\", 50); then; put b1/fan (\"speed\", 80)");
+        site.pass(1);
+
+        assertThat(drive.writes).containsExactly("b1/gw HOLDING 1 [800]");
+        assertThat(site.ask(
+                                "b1",
+                                ShardRequest.newBuilder()
+                                        .setRecall(Recall.newBuilder().setLimit(10)))
+                        .getDecisions()
+                        .getDecisionsList())
+                .filteredOn(Decision::hasFollows)
+                .map(followUp -> followUp.getOps(0).getNumber())
+                .containsExactly(commit.getOps(1).getNumber());
+    }
+
+    @Test
+    void aFanThatIsTakenOverAtItsPanelWhileItsStageIsHeldIsLeftAlone() {
+        site.campus.fault(Target.DEVICE, "b1/co2", Action.JAM, true);
+        var answer = site.send(
+                "b1",
+                "k",
+                Urgency.NORMAL,
+                "rd b1/co2 (\"ppm\", _); put b1/damper (\"position\", 50); then; put b1/fan (\"speed\", 80)");
+        site.clock.advance(400_000);
+        site.campus.fault(Target.DEVICE, "b1/damper", Action.JAM, true);
+        site.campus.fault(Target.DEVICE, "b1/co2", Action.JAM, false);
+        assertThat(site.await(answer).getAnswer().getDecision().getOutcome()).isEqualTo(Outcome.COMMITTED);
+
+        drive.registers.put("HOLDING 1", 300);
+        site.campus.fault(Target.DEVICE, "b1/damper", Action.JAM, false);
+        site.pass(10);
+
+        assertThat(site.moves("b1/damper")).hasSize(1);
+        assertThat(drive.writes).isEmpty();
     }
 
     @Test
