@@ -47,6 +47,8 @@ distributed commit, with its own doubt, just when something has failed.
   that broke `if able` in later stages. `IfAbleTest` showed it.
 - Seed 203 of `soak --plant` had a release that was judged during the wait, and decided 20 ms after the way out was taken. The check
   called that superseding a kept point. The check was wrong: nothing was kept when the release was let in.
+- A commit's ops were sorted by stage to put each proof at the head of its own, which moved left-out commands to the end, out of the order of
+  their lines. `whole-transaction` showed it in about one seed in twenty that had both forms. They are sorted by their written stage now.
 
 ## Cost
 

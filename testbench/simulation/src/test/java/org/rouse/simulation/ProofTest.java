@@ -315,6 +315,20 @@ class ProofTest {
     }
 
     @Test
+    void aLeftOutFanKeepsItsPlaceInTheOutcomeAndTheWayOutReplacesItsCommand() {
+        site.device("b1/fan", Action.FAULT, true);
+        site.pass(2);
+        begin(PURGE.replace("80)", "80) if able") + AND_STOP + " if able");
+        assertThat(site.lookUp("k").getDecision().getOps(0).getBag()).isEqualTo("b1/fan");
+        site.pass(40);
+        site.device("b1/fan", Action.FAULT, false);
+        site.pass(20);
+
+        assertFailed("it did not show");
+        assertThat(site.moves("b1/fan")).containsExactly("(\"speed\", 30)");
+    }
+
+    @Test
     void aSensorThatLeavesTheSiteProvesNothing() {
         begin(PURGE);
         site.apply(POINTS.replace("b1/airflow,flow,sensor,number,,0,\n", ""), "", Map.of());

@@ -16,6 +16,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Verb;
+import org.rouse.rules.AbleLines;
 import org.rouse.rules.Durations;
 import org.rouse.rules.Line;
 import org.rouse.shard.leading.LeaderContext;
@@ -52,7 +53,7 @@ final class ProofWatch {
         return proofs.isEmpty()
                 ? ops
                 : Stream.concat(proofs.stream(), ops.stream())
-                        .sorted(Comparator.comparingInt(Op::getStage))
+                        .sorted(Comparator.comparingInt(op -> AbleLines.writtenStage(op.getStage())))
                         .toList();
     }
 
