@@ -53,7 +53,7 @@ Not built: a device that listens and repeats until its gateway says "noted". On 
 
 That last column is from the prototype, which differs from what was built by 4 ms and 3 µC at the peak.
 
-On the twelve sites of the limit, which were not tuned to. Every check passed in the third row's runs, and the others were not verified.
+On the twelve sites of the limit, which were not tuned to. Every check passed in the third row's runs, and the others were not verified. Naps, which come below, were off.
 
 | | p50 | p99 | `purge` | µC |
 |---|---|---|---|---|

@@ -48,7 +48,7 @@ class PromptAckTest {
     }
 
     @Test
-    void aSafetyCommandsComesAtOnceToo() {
+    void oneForSafetyComesAtOnceToo() {
         TestCell cell = TestCell.ofActuators(Protocol.WAKE_AWARE, 1, new Link(1, 0));
 
         assertThat(waitMs(cell, awaited(cell, 1, Effort.Lane.SAFETY))).isLessThan(15);
