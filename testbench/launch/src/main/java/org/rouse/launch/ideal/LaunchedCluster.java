@@ -1,6 +1,7 @@
 package org.rouse.launch.ideal;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -34,9 +35,10 @@ final class LaunchedCluster implements AutoCloseable {
         this.folder = folder;
         keys = folder.resolve("credentials");
         credentials = Credentials.create(keys, TokenGrant::hash);
+        InetAddress host = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
         for (int number = 1; number <= COORDINATORS; number++) {
             credentials.issueCoordinator(number, List.of());
-            addresses.put("coordinator-" + number, new InetSocketAddress(HOST, ports.getAsInt()));
+            addresses.put("coordinator-" + number, new InetSocketAddress(host, ports.getAsInt()));
             apis.add(URI.create("http://" + HOST + ":" + ports.getAsInt()));
         }
     }
