@@ -104,6 +104,7 @@ final class CellSession {
         long received;
         long sent;
         long sentUs;
+        int toldGatheringMs;
         final RoundTrips roundTrips = new RoundTrips();
         final SuspendDetector.Witness witness = new SuspendDetector.Witness();
 
@@ -373,9 +374,11 @@ final class CellSession {
             current.awaitingClock.forEach(item -> send(link, item));
             current.awaitingClock.clear();
         }
+        int gatheringMs = context.intake().gatheringMs();
+        boolean isOutdated = gatheringMs > 2 * current.toldGatheringMs || 2 * gatheringMs < current.toldGatheringMs;
         if (current == link.sending
                 && link.outbox.isEmpty()
-                && (rest.isResting() || nowUs - current.sentUs > rest.answerAfterUs())) {
+                && (isOutdated || rest.isResting() || nowUs - current.sentUs > rest.answerAfterUs())) {
             flush(link, current);
         }
     }
@@ -494,6 +497,7 @@ final class CellSession {
 
     private void flush(Link link, Session to) {
         to.sentUs = context.steadyUs();
+        to.toldGatheringMs = context.intake().gatheringMs();
         boolean isCalm = to == main.session
                 && to.received > 0
                 && !context.intake().isLimited()
@@ -507,7 +511,7 @@ final class CellSession {
                 .setStampUs(to.sentUs)
                 .addAllItems(link.outbox);
         if (context.intake().isLimited() || monitor.strain() > 0) {
-            batch.setBeatMs(rest.slowBeatMs()).setGatheringMs(context.intake().gatheringMs());
+            batch.setBeatMs(rest.slowBeatMs()).setGatheringMs(to.toldGatheringMs);
         } else {
             rest.usualBeat();
         }

@@ -43,6 +43,9 @@ public final class Intake {
 
     private static final long OPENS_AFTER_US = 500_000;
 
+    /** Until gateways gather at all, a deep overload sends more messages than the leader can read, and {@code safety} waits behind them. */
+    private static final long FIRST_GATHERING_US = 250_000;
+
     /** An offer that has waited longer is too old to count. */
     private static final long LONGEST_GATHERING_US = 900_000;
 
@@ -123,7 +126,10 @@ public final class Intake {
 
     /** For how long gateways may gather reports into one batch. It grows for as long as the leader has enough to do without them. */
     public int gatheringMs() {
-        return isLimited() ? (int) (Math.min(LONGEST_GATHERING_US, (adjustedUs - emptiedUs) / 2) / 1_000) : 0;
+        long busyUs = adjustedUs - emptiedUs;
+        return isLimited() && busyUs > 0
+                ? (int) (Math.min(LONGEST_GATHERING_US, FIRST_GATHERING_US + busyUs) / 1_000)
+                : 0;
     }
 
     /** Times the loop's next turn, unless one has been timed just now: how long it takes to be woken, and to get through all that waits. */
@@ -169,7 +175,7 @@ public final class Intake {
             window = Math.max(LEAST_WINDOW, underWay.getAsInt() / 2.0);
             adjustedUs = loop.nowUs();
             fullUs = adjustedUs;
-            emptiedUs = adjustedUs;
+            emptiedUs = adjustedUs - 1;
             changed();
             stepLater();
         }

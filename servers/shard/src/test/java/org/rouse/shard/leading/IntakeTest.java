@@ -137,10 +137,12 @@ class IntakeTest {
 
     @Test
     void gatewaysGatherReportsOnlyWhileTheLeaderHasEnoughToDo() {
+        assertThat(intake.gatheringMs()).as("as it falls behind").isPositive();
+
         rounds = 1_000_000;
         reports(1, Urgency.NORMAL, "report");
         steps(25);
-        assertThat(intake.gatheringMs()).isEqualTo(500);
+        assertThat(intake.gatheringMs()).isEqualTo(900);
 
         rounds = 0;
         steps(1);
