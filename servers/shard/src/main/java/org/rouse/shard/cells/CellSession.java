@@ -63,6 +63,7 @@ final class CellSession {
     private Cells.@Nullable Listener reader;
     private CellSpec spec;
     private Roster lanes = Roster.getDefaultInstance();
+    private Set<Integer> urgent = Set.of();
     private @Nullable ReportLanes allLanes;
     private List<DeviceSpec> wired = List.of();
     long sentByUs;
@@ -141,6 +142,7 @@ final class CellSession {
         Roster newLanes = allLanes.of(members);
         if (!newSpec.equals(spec) || !members.equals(devices()) || !newLanes.equals(lanes)) {
             lanes = newLanes;
+            urgent = Set.copyOf(lanes.getUrgentList());
             spec = newSpec;
             devices.clear();
             members.forEach(device -> devices.put(device.getAddress(), device));
@@ -149,6 +151,16 @@ final class CellSession {
             wired = members.stream().filter(WiredSpecs::isWired).toList();
             reopen();
         }
+    }
+
+    /** Whether the batch tells of a device of a {@code safety} rule. */
+    boolean isUrgent(FromGateway message) {
+        for (GatewayItem item : message.getItemsList()) {
+            if (urgent.contains(item.getDevice())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Null between sessions. */

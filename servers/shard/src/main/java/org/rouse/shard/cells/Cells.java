@@ -35,6 +35,7 @@ public final class Cells {
     private static final long WARNS_EVERY_US = 60_000_000;
 
     private final LeaderContext context;
+    private final UnreadBatches unread;
     private final Transport transport;
     private final RandomGenerator random;
     private final DevicesAhead devicesAhead = new DevicesAhead();
@@ -63,6 +64,8 @@ public final class Cells {
         this.random = random;
         this.context = context;
         this.transport = transport;
+        unread = new UnreadBatches(context.loop(), context::steadyUs, context.leaderLag()::unreadSince);
+        context.intake().waitBehind(unread::afterAll);
         context.intake().onChange(this::followIntake);
     }
 
@@ -128,6 +131,19 @@ public final class Cells {
                 }
             });
         }
+    }
+
+    /** Runs what reads a batch: at once, unless the leader is short of time and no {@code safety} rule waits for it. */
+    public void inTurn(FromGateway message, Runnable reader) {
+        if (context.intake().isLimited() || !unread.isEmpty()) {
+            CellSession cell = cells.get(message.getCell());
+            if (cell == null || !cell.isUrgent(message)) {
+                unread.add(message.getCell(), message.getSerializedSize(), reader);
+                return;
+            }
+            unread.readAllOf(message.getCell());
+        }
+        reader.run();
     }
 
     /** Reads a batch that had reached this node by {@code cameUs}. */

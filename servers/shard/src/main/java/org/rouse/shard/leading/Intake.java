@@ -1,5 +1,6 @@
 package org.rouse.shard.leading;
 
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.rouse.messages.proto.Urgency;
@@ -56,6 +57,7 @@ public final class Intake {
     private final Lane overdue;
     private BooleanSupplier withholdsReports = () -> false;
     private Runnable onChange = () -> {};
+    private Executor afterUnread = Runnable::run;
     private IntSupplier underWay = () -> 0;
     private double window = Double.POSITIVE_INFINITY;
     private boolean stepping;
@@ -88,6 +90,11 @@ public final class Intake {
     /** The listener is run when it has become limited, or open again. */
     public void onChange(Runnable listener) {
         onChange = listener;
+    }
+
+    /** Names what runs a task once the messages that have been put aside are read. They are part of the loop's queue. */
+    public void waitBehind(Executor unread) {
+        afterUnread = unread;
     }
 
     /** For a simulation, in which reports can be kept waiting however little work there is. */
@@ -141,7 +148,7 @@ public final class Intake {
         if (!timing && beganUs - timedUs >= LOOKS_APART_US) {
             timing = true;
             setWatchdog();
-            loop.after(NAP_US, () -> loop.execute(() -> timed(beganUs)));
+            loop.after(NAP_US, () -> afterTheQueue(() -> timed(beganUs)));
         } else if (timing && beganUs >= barksUs) {
             // A loop that is far behind looks even at its timers rarely.
             bark();
@@ -185,7 +192,11 @@ public final class Intake {
     private void stepLater() {
         long inUs = STEP_US - Math.floorMod(loop.wallUs(), STEP_US);
         long dueUs = loop.nowUs() + inUs;
-        loop.punctually(inUs, () -> loop.execute(() -> context.agenda().run(() -> step(dueUs))));
+        loop.punctually(inUs, () -> afterTheQueue(() -> context.agenda().run(() -> step(dueUs))));
+    }
+
+    private void afterTheQueue(Runnable task) {
+        loop.execute(() -> afterUnread.execute(task));
     }
 
     private void step(long dueUs) {

@@ -9,6 +9,7 @@ public final class LeaderLag {
     private final LongSupplier steadyUs;
     private long readUpToUs;
     private long tickDueUs = Long.MAX_VALUE;
+    private long unreadSinceUs = Long.MAX_VALUE;
     private long worstUs;
     private long worstAtUs;
 
@@ -27,7 +28,12 @@ public final class LeaderLag {
      * gateway at once, and calling them would put it further behind.
      */
     public long readUpToUs() {
-        return readUpToUs;
+        return Math.min(readUpToUs, unreadSinceUs);
+    }
+
+    /** The oldest batch that the leader has put aside came then. */
+    public void unreadSince(long sinceUs) {
+        unreadSinceUs = sinceUs;
     }
 
     /** The leader means to tick after this long. */
