@@ -1,6 +1,6 @@
 # An overloaded leader did less (partly open)
 
-[The leader now keeps the reports itself](one-intake.md), and the expected failure passes. The rest of this entry is from before that.
+[The leader now keeps the reports itself](one-intake.md), and the expected failure passes. Real processes still do less in a deep overload. The rest of this entry is from before that.
 
 **Found by.** The review of 0.2.0.
 

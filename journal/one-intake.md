@@ -16,7 +16,7 @@ The gateway only gathers reports into fewer batches (`SlowBeat`). All new work w
 A leader that is behind works in steps of 40 ms (`Intake`). Each fills the window and proposes one entry. Overdue reports have a lane that takes a bounded part of each step.
 A rule that keeps waiting for a turn starts again without a record, unless its last result is 15 s old.
 
-It replaces `CreditGate`, `UnreadBatches`, `TurnWatch`, `TurnBudget`, `RequestTurns`, `ShedRules`, and the second queue of `ChannelTurns`. The gateway lost 300 lines, and the shard gained 120, since the waiting reports moved there.
+It replaces `CreditGate`, `TurnWatch`, `TurnBudget`, `RequestTurns`, `ShedRules`, and the second queue of `ChannelTurns`. The gateway lost 300 lines, and the shard gained about 250, since the waiting reports moved there.
 
 ## Each lever
 
@@ -41,6 +41,25 @@ A starved real leader of 30 cells was sent 1,000 repeated samples a second, sinc
 | One lane for all kinds of work | A flood of reads would stop the rules, or the rules the console. |
 
 **Cost.** While a leader has more reports than time, those that it serves may first have waited up to 0.9 s at their gateway. Beside a leader of 0.4.1 a new gateway keeps no reports back, since it knows no credits.
+
+## On real processes it gained no commits
+
+`benchmarks/overload` with its run cut to 55 s, on 32 idle AMD EPYC cores, the four cases side by side. The two builds took turns. `leader` had `--cells 60 --cores 0.35 --carries 200`. No check failed.
+
+| | commits a second, before | after | `safety` p99 in s, before | after |
+|---|---|---|---|---|
+| `leader --times 2` | 60, 97, 49 | 119, 61, and a run that gave no report (not traced) | 1.6, 0.9, 1.1 | 0.5, 0.8 |
+| `--times 4` | 62, 80, 50 | 63, 87, 48 | 1.0, 0.6, 1.0 | **1.4**, 0.9, **1.5** |
+| `--times 8` | 23, 38, 21 | 27, 43, 24 | 1.1, 1.0, 0.9 | **2.5, 1.8, 1.8** |
+| `coordinators --cells 100` | 98, 148, 158 | 83, 115, 117 | 1.2, 0.9, 0.9 | **1.6**, 1.0, 1.0 |
+
+So the targets of 90% and 80% are missed as widely as before. Failed attempts fell by half or more at four and eight times.
+
+**Wrong guess:** that unserved readings were what a real leader spent its time on. With 30 cells on half a core at eight times, the compilers took 0.22 cores, the leader's loops 0.12, and the followers' 0.07.
+These coordinators are 30 s old, and what they run in a shortage has never run before. Whether a warm leader gains was not measured. Letting `WarmUp` play an overload is still untried.
+
+**A second wrong guess:** that `UnreadBatches` could go. That build was without it, and first told gateways to gather for no time. By reading, `safety` then waited behind the messages of the first second.
+Both were changed back or mended afterward: gathering starts at 250 ms, and `safety` passes unread batches again. The first of these cut a message's longest wait in the bench from 753 to 667 ms. The table was not measured again.
 
 ## What is left
 
