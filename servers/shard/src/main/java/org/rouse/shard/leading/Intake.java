@@ -42,6 +42,9 @@ public final class Intake {
     /** Matches that are logged go before reports that are not. But so many can be overdue that nothing would be served promptly. */
     private static final int REPORTS_LEAD_ONE_STEP_IN = 4;
 
+    /** Reading a report and refusing its firing costs a fraction of a round. With fewer, a leader at a ninth of its needs leaves matches untried for 30 s. */
+    private static final int OVERDUE_A_ROUND = 4;
+
     private static final long OPENS_AFTER_US = 500_000;
 
     /** Until gateways gather at all, a deep overload sends more messages than the leader can read, and {@code safety} waits behind them. */
@@ -262,6 +265,6 @@ public final class Intake {
     }
 
     private boolean takesOverdue() {
-        return !isLimited() || (stepping && overdue.taken() < window);
+        return !isLimited() || (stepping && overdue.taken() < OVERDUE_A_ROUND * window);
     }
 }

@@ -100,7 +100,7 @@ class IntakeTest {
         }
         steps(1);
 
-        assertThat(taken).hasSizeBetween(8, 10);
+        assertThat(taken).hasSizeBetween(32, 40);
     }
 
     @Test
