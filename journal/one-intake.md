@@ -32,6 +32,9 @@ Commits in four laps of that test, on seed 1. Each row adds to the one above. Th
 
 Seed 2 was within a tenth of these in each row after the first. In `ShedWorkTest`, 60 rules recorded 562 refusals in a minute if only an abort of the same match stood for the next, and 127 if any result did.
 
+With one overdue report a step for each round of the window, coordinators at a ninth (`LongShortageTest`) left 1, 1 and 2 matches untried for 30 s, on seeds 1 to 3. With four they left 0, 0 and **1**, and committed a little less.
+The design before was run only on seed 1, where it left none.
+
 A starved real leader of 30 cells was sent 1,000 repeated samples a second, since each device repeats all that are not logged. A gateway now passes a sample again after 15 s, and no longer after 3. That was not measured by itself.
 
 | passed over | why |
@@ -60,6 +63,7 @@ These coordinators are 30 s old, and what they run in a shortage has never run b
 
 **A second wrong guess:** that `UnreadBatches` could go. That build was without it, and first told gateways to gather for no time. By reading, `safety` then waited behind the messages of the first second.
 Both were changed back or mended afterward: gathering starts at 250 ms, and `safety` passes unread batches again. The first of these cut a message's longest wait in the bench from 753 to 667 ms. The table was not measured again.
+One run of `leader --cells 30 --cores 0.3 --carries 100 --times 8` with both, on a busy machine, had 16 commits a second and a `safety` p99 of 1.1 s. The design before had 20 and 1.4 s.
 
 ## What is left
 
