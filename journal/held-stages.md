@@ -51,8 +51,8 @@ Two smaller changes came with it. A rule's last stage is acknowledged at leisure
 | 350 of `--skip-rough` | 4,587 | 202 | 424 |
 | 350 of `--plant` | 1,103 | 972 | 1,735 |
 
-Most of the new ones were never held, as when the generator names one device in two stages. In the last 100 of `--plant`, 265 parts were held: 228 were taken over, 17 ran out of time, 10 made way for
-another transaction and 7 had to vote again. `--wired` held none, so only `WiredFanTest` takes wired equipment through stages.
+Most of the new ones were never held. In the last 100 of `--plant`, 265 parts were held: 228 were taken over, 17 ran out of time, 10 made way for
+another transaction and 7 had to vote again. `--wired` held none, so only `WiredFanTest` has wired equipment in a held stage.
 
 ## A stage that waits costs no time
 

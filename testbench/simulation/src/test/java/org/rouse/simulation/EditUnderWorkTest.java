@@ -191,7 +191,7 @@ class EditUnderWorkTest {
     void aHoldThatIsStillOwedIsNotStranded() {
         String points = LAMP + "b1/button,pressed,event,number,,,\nb1/heater,level,actuator,number,,0,\n";
         String start = """
-                rule start; when; get b1/button ("pressed", 1); do; put b1/lamp ("on", 1); then; hold b1/heater ("level", 9); end
+                rule start; when; get b1/button ("pressed", 1); do; rd b1/heater ("level", _); put b1/lamp ("on", 1); then; hold b1/heater ("level", 9); end
                 """;
         String stop = "rule stop; when; get b1/button (\"pressed\", 0); do; release b1/heater (\"level\"); end\n";
         EditedCampus site = new EditedCampus(points, start + stop);
