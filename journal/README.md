@@ -27,6 +27,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A cascade's length is logged where it waits](logged-cascades.md)
 - [One record for each rule](one-record-for-each-rule.md)
 - [A timeline keeps true times across an edit](true-times-across-an-edit.md)
+- [A reset that was pressed too soon](early-events.md)
+- [Naming a point by its label](points-by-label.md)
 
 ### Transactions
 
@@ -49,6 +51,10 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Interlocks](interlocks.md)
 - [A `safety` put latches its output](safety-latch.md)
 - [One output, and one judge](one-output-one-judge.md)
+- [Going ahead without a device](absent-devices.md)
+- [A later stage keeps its votes](held-stages.md)
+- [A stage that waits for a sensor](proof.md)
+- [The radio's share of a later stage](stage-radio.md)
 
 ### The radio
 
@@ -145,6 +151,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Buildings rest](rest.md)
 - [What the fixes of wrong answers cost the main job](cost-of-the-right-answers.md)
 - [References in place of names](references-to-bags.md)
+- [The node's time: all but the leader's thread](node-time.md)
 
 ### Overload
 
@@ -153,6 +160,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Admitting work at its source](credits.md)
 - [The collapse was congestion](congestion.md)
 - [A penalty ends with its cause](penalties.md)
+- [One intake for a leader's time](one-intake.md)
 
 ### API, console and security
 
@@ -207,6 +215,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Benchmarks before 0.4.0](earlier-benchmarks.md)
 - [Measuring the finished whole](final-runs.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Waits to the last stage, and figures that outlast a leader](daily-figures.md)
 
 ## Bugs
 
@@ -737,6 +746,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Rules with two homes served one device's events out of order](bug-events-of-two-homes-are-not-ordered.md)
 - [A rule in another building sees a reading beside an old aggregate](bug-far-rule-sees-an-old-aggregate.md)
 - [A rule kept an aggregate's value that never came](bug-rule-keeps-a-value-that-never-came.md)
+- [A sensor's overflow in a pause made a false miss](bug-overflow-in-a-pause-makes-a-miss.md)
+- [A timed match was missed in silence while a wiped sensor waited to join](bug-wiped-sensor-hides-a-timed-match.md)
 
 ### Modbus and BACnet
 
@@ -834,6 +845,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A rule on long sleepers never committed](bug-deep-sleepers-are-never-served.md)
 - [A `safety` call waited for seconds while badges swamped its cell](bug-safety-call-waits-in-a-swamped-cell.md)
 - [An emulated chip fell silent for good](bug-chips-frame-is-lost-in-the-air.md)
+- [Reports stayed spaced for 20 s after a blackout](bug-spacing-outlasts-a-blackout.md)
+- [A torn record moved an output twice](bug-torn-record-moves-an-output-twice.md)
 
 ### Replication and overload
 
@@ -890,6 +903,9 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [The plant's check took a breaker's wait for a new failure](bug-check-blames-a-breakers-wait.md)
 - [An event of a withheld part is taken twice](bug-withheld-part-gives-its-event-back.md)
 - [A withheld `safety` put raised `hold-ended`](bug-withheld-put-claims-to-end-a-hold.md)
+- [Differing cluster files founded a second cluster](bug-differing-files-found-a-second-cluster.md)
+- [A busy building's late answers passed for silence](bug-far-work-is-unanswered.md)
+- [Two slow disks were both safe to restart](bug-two-slow-disks-pass-for-spares.md)
 
 ### Security
 
