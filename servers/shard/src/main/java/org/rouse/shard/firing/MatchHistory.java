@@ -314,8 +314,7 @@ final class MatchHistory {
         logsWhole = false;
         isInTheLog = true;
         if (lastCommit != null) {
-            Match match = timeline.matchAt(lastCommit.getFiredSteadyUs());
-            news.setEnded(lastCommit).setEndedSteadyUs(match == null || match.isOpen() ? 0 : match.endUs());
+            news.setEnded(lastCommit);
         }
         Match head = timeline.matchAt(timeline.horizonUs());
         timeline.cuts().forEach(news::addCutsSteadyUs);

@@ -51,7 +51,7 @@ final class MatchTimeline {
     private long startUs;
 
     private final LeaderContext context;
-    private final Watermarks watermarks;
+    private final NewSteps newSteps;
     private final List<Match> matches = new ArrayList<>(2);
 
     /** The times at which a commit took its match's tuple, so that the next match began. */
@@ -99,12 +99,9 @@ final class MatchTimeline {
             List<Effect> awaited,
             Matcher.@Nullable Solution match) {}
 
-    private record News(LineHistory track, Step step) {}
-
     /** @param startUs when the rule got its present text, if that was under this leader */
     MatchTimeline(LeaderContext context, Watermarks watermarks, Rule rule, RulePast past, Sight sight, long startUs) {
         this.context = context;
-        this.watermarks = watermarks;
         List<Line.Seek> seeks = rule.when().stream()
                 .filter(Line.Seek.class::isInstance)
                 .map(Line.Seek.class::cast)
@@ -124,6 +121,7 @@ final class MatchTimeline {
         isOnOneBag = byBag.size() == 1;
         this.startUs = past.hasStartedSteadyUs() ? past.getStartedSteadyUs() : startUs;
         truth = new WhenTruth(rule.when(), tracks);
+        newSteps = new NewSteps(context, watermarks, tracks, truth);
         horizonUs = tracks.isEmpty() ? startUs : LineHistory.EVER_US;
         for (int index = 0; index < tracks.size(); index++) {
             LineHistory track = tracks.get(index);
@@ -325,13 +323,13 @@ final class MatchTimeline {
             return null;
         }
         long nowUs = Math.max(context.steadyUs(), newestUs + 1);
-        Long breakUs = revealBreak(sight);
-        Long skippedUs = addSummaries(sight);
+        Long breakUs = newSteps.revealBreak(sight, awaitedSinceUs);
+        Long skippedUs = newSteps.addSummaries(sight);
         if (skippedUs != null) {
             breakUs = breakUs == null ? skippedUs : Long.valueOf(Math.min(breakUs, skippedUs));
             newestUs = Math.max(newestUs, skippedUs);
         }
-        Long stepUs = addSteps(sight, nowUs);
+        Long stepUs = newSteps.addSteps(sight, nowUs, startUs);
         if (isSpent) {
             stepUs = stepUs != null ? stepUs : Long.valueOf(nowUs);
             cuts.add(stepUs);
@@ -469,97 +467,6 @@ final class MatchTimeline {
         for (LineHistory track : tracks) {
             horizonUs = Math.max(horizonUs, track.steps().get(0).atUs());
         }
-    }
-
-    /** The changes of one fact share a time, so that no state between them is ever seen. */
-    private @Nullable Long addSteps(Sight sight, long nowUs) {
-        Long changedUs = sight.changedUs;
-        long atUs = changedUs != null && changedUs < context.steadyUs() ? changedUs : nowUs;
-        if (atUs <= startUs && context.plan().schedule(sight.changed) != null) {
-            // A span that a step of the clock has passed over is dated back, though it came after the edit.
-            atUs = startUs + 1;
-        }
-        List<News> news = List.of();
-        boolean followsAGuess = false;
-        for (LineHistory track : tracks) {
-            Step seen = track.look(sight.bags, sight.match);
-            Step last = track.last();
-            if (track.followGap(atUs) || track.followFirstReading(atUs) || track.isNews(seen)) {
-                followsAGuess |= last.isGuess() || last.isPutOff();
-                news = Lists.concat(news, List.of(new News(track, seen)));
-                atUs = Math.max(atUs, track.last().atUs() + 1);
-            }
-        }
-        if (news.isEmpty()) {
-            return null;
-        }
-        boolean isGuess = changedUs != null
-                && context.plan().devices().containsKey(sight.changed)
-                && watermarks.isLooselyDated(sight.changed);
-        long ownUs = atUs;
-        if (changedUs != null && changedUs < atUs && followsAGuess && !isGuess) {
-            ownUs = changedUs;
-        } else if (changedUs != null && changedUs >= context.steadyUs() && isGuess) {
-            // A guess reaches the present only if the steady clock has missed some time.
-            ownUs = LineHistory.EVER_US;
-        }
-        long lateByUs = lateByUs(sight);
-        for (News each : news) {
-            Step seen = each.step;
-            each.track.add(new Step(
-                    atUs, seen.tuples(), seen.isCrowded(), isGuess, LineHistory.Watch.OBSERVED, lateByUs, ownUs));
-        }
-        return atUs;
-    }
-
-    private long lateByUs(Sight sight) {
-        return sight.changedUs == null ? 0 : watermarks.lateByUs(sight.changed);
-    }
-
-    /** Puts the readings that a sample has replaced before it. */
-    private @Nullable Long addSummaries(Sight sight) {
-        if (!Lists.any(tracks, LineHistory::hasANewSummary)) {
-            return null;
-        }
-        List<News> news = new ArrayList<>(1);
-        long atUs = LineHistory.EVER_US;
-        for (LineHistory track : tracks) {
-            Step step = track.takeSummary();
-            if (step != null) {
-                news.add(new News(track, step));
-                atUs = Math.max(atUs, Math.max(step.atUs(), track.last().atUs() + 1));
-            }
-        }
-        for (News each : news) {
-            each.track.add(new Step(atUs, each.step.tuples(), false, false, each.step.watch()).lateBy(lateByUs(sight)));
-        }
-        return news.isEmpty() ? null : atUs;
-    }
-
-    /** An awaited write hides the earlier changes to its bag that are still on their way. One of those that fails its line was a break. */
-    private @Nullable Long revealBreak(Sight sight) {
-        Long untilUs = awaitedSinceUs;
-        if (untilUs == null
-                || sight.awaited.stream().noneMatch(write -> write.bag().equals(sight.changed))) {
-            return null;
-        }
-        for (List<LineHistory> group : truth.groups()) {
-            LineHistory track = group.size() == 1 ? group.get(0) : null;
-            if (track != null
-                    && track.bag().equals(sight.changed)
-                    && track.last().atUs() < untilUs - 1) {
-                Step before = track.last();
-                Step beneath = track.look(context.state().shardBags(), sight.match);
-                if (track.mayHold(before)
-                        && !track.mayHold(beneath)
-                        && track.mayHold(track.look(sight.bags, sight.match))) {
-                    track.add(beneath.dated(untilUs - 1, false));
-                    track.add(before.dated(untilUs, false));
-                    return untilUs - 1;
-                }
-            }
-        }
-        return null;
     }
 
     private void reopen(long fromUs) {
