@@ -27,7 +27,7 @@ a `safety` rule fires and says that it may be a repeat. Any other records that i
 It did the same with three other items that a gateway makes up: a refusal, a remembered acknowledgement, and the finding that an offer covers a part.
 
 **Fix.** A rule's probe asks for a new frame, and the gateway marks the answer that rests on one. The shard dates an unmarked answer a second earlier, which also
-covers gateways of 0.4.0. The other three items move no watermark. The drill no longer waits 3 s.
+covers gateways of 0.4.0. The other three items move no watermark, but for [an offer as of its age](shorter-firing.md). The drill no longer waits 3 s.
 
 **Cost.** One wake call where a detector was heard within a second of the question. Behind a gateway of 0.4.0 such a question takes 1.5 s longer.
 
