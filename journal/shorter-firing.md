@@ -1,8 +1,19 @@
 # A shorter path for a firing
 
-**The problem.** A firing cost the leader's thread about 250 µs. The aim was half, for 8,000 firings a second on one thread. **It was missed: about a quarter went.**
+**The problem.** A firing cost the leader's thread about 250 µs. The aim was half, for 8,000 firings a second on one thread. **It was missed: about a fifth went.**
 
 **The roofline.** Parsing, building and encoding today's messages, and building and applying today's facts, take 42 µs with no logic at all. With the least logic that is an estimated 65 µs, or 15,000 firings a second.
+
+## All together
+
+`rouse shard-bench` on `campus-peak` with seed 4242, which nothing was tuned to. The commits before and after ran alternately on a 32-core AMD EPYC virtual machine, the three sites side by side. Each cell has the leader's µs for a commit in the three runs.
+In the last run after, the machine waited 43 s for its host. Every run of a site made the same number of commits, and no abort.
+
+| site | before | after | medians | bytes of log a commit |
+|---|---|---|---|---|
+| 150 cells | 336, 292, 333 | 270, 233, 319 | -19% | 876, 764 |
+| 150 cells, `--ordered` | 364, 305, 329 | 278, 276, 335 | -16% | 706, 633 |
+| 900 cells | 302, 303, 383 | 240, 243, 365 | -20% | 790, 748 |
 
 ## Each lever by itself
 
