@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.rouse.gateway.Protocol;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RunRecord;
+import org.rouse.rules.Owners;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.sequences.SiteTests;
 import org.rouse.sequences.TestOutcome;
@@ -127,6 +128,7 @@ class TestAgreesWithSimTest {
             record.transactions().stream()
                     .filter(attempt -> attempt.committed()
                             && attempt.rule() != null
+                            && !Owners.isChore(attempt.rule())
                             && attempt.decidedUs() > lastLookUs
                             && attempt.decidedUs() <= lookUs)
                     .forEach(attempt -> lines.add("expect firing of " + attempt.rule()));

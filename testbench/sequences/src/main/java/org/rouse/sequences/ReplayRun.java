@@ -25,7 +25,6 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
-import org.rouse.rules.Derivation;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
@@ -113,7 +112,7 @@ public final class ReplayRun {
         bench.onDecision = decision -> {
             if (decision.getOutcome() == Outcome.COMMITTED
                     && decision.hasRule()
-                    && !List.of(Derivation.AUTHOR, Owners.TIME_IS_UP).contains(decision.getRule())) {
+                    && !Owners.isChore(decision.getRule())) {
                 counts.merge(List.of("rule", renaming.rules.known(decision.getRule())), 1L, Long::sum);
                 stored.add(bench.clock.nowUs(), decision);
             }

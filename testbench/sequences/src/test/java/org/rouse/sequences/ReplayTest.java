@@ -95,6 +95,25 @@ class ReplayTest {
     }
 
     @Test
+    void theDiscardOfAnEventIsNoFiring() {
+        String rules = """
+            rule go; discard early events; when; get b/lamp ("press", _); rd b/co2 ("ppm", > 1000); do; put b/fan ("speed", 80); end
+            """;
+        UnaryOperator<String> withAButton =
+                text -> text.replace("b/lamp,on,actuator,number,0", "b/lamp,press,event,number,");
+        List<ReplayRun> runs = runs(
+                site(rules, withAButton),
+                site(rules.replace("1000", "300"), withAButton),
+                Renaming.NONE,
+                List.of(new ReplayRun.Reported(START.plusSeconds(60), "b/lamp", "press", Value.of(1))));
+
+        assertThat(runs.get(0).against(runs.get(1)))
+                .filteredOn(found -> found.kind().equals("rule"))
+                .extracting(ReplayRun.Difference::subject)
+                .containsExactly("go");
+    }
+
+    @Test
     void aNewInterlockStopsAllOfATransactionAndARefusalIsTold() {
         String rules = "bag b/mode\nrule note; when; get b/mode (1); do; put b/mode (2); end\n";
         List<ReplayRun> runs = runs(

@@ -12,7 +12,15 @@ public final class Owners {
     /** Stands as the rule of the transaction by which a shard ends a timed hold. No rule can have this name. */
     public static final String TIME_IS_UP = "(end of hold)";
 
+    /** Likewise, for the one by which it takes a superseded or discarded event off its device. */
+    public static final String EVENT_GIVEN_UP = "(superseded event)";
+
     private Owners() {}
+
+    /** Whether what stands as a transaction's rule is one of the shard's own chores. */
+    public static boolean isChore(String rule) {
+        return rule.equals(TIME_IS_UP) || rule.equals(EVENT_GIVEN_UP) || rule.equals(Derivation.AUTHOR);
+    }
 
     public static boolean isClient(String owner) {
         return owner.equals(CLIENT) || owner.startsWith(CLIENT + ":");

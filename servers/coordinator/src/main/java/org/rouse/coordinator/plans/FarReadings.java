@@ -44,6 +44,17 @@ final class FarReadings {
                         && !Names.building(bag.name()).equals(home));
     }
 
+    /** A rule that takes tuples treats a device's differently. */
+    Stream<String> storeBagsOf(Rule rule, String home) {
+        return rule.when().stream().noneMatch(line -> line.is(Line.Verb.GET))
+                ? Stream.empty()
+                : rule.courses().stream()
+                        .flatMap(course -> Stream.concat(rule.when().stream(), course.stream()))
+                        .flatMap(line -> Stream.ofNullable(bags.get(line.bag())))
+                        .map(StoreBag::name)
+                        .filter(name -> !Names.building(name).equals(home));
+    }
+
     /** Those of an aggregate that are in service. Any other bag has none. */
     Stream<String> sensorsOf(String name) {
         StoreBag bag = bags.get(name);

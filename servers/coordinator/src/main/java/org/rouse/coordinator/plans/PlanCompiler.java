@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -272,6 +273,7 @@ public final class PlanCompiler {
         }
         SortedSet<String> followed = new TreeSet<>();
         FarReadings farReadings = new FarReadings(site);
+        Set<List<String>> farStoreBags = new HashSet<>();
         Map<String, Set<FarReading>> farByHome = new TreeMap<>();
         for (Rule rule : site.rules()) {
             String home = RuleHomes.of(rule, site);
@@ -282,6 +284,10 @@ public final class PlanCompiler {
                     .filter(spec -> clusterVersion >= 6
                             && !plan(home).getFarSchedulesList().contains(spec))
                     .forEach(plan(home)::addFarSchedules);
+            farReadings
+                    .storeBagsOf(rule, home)
+                    .filter(bag -> clusterVersion >= 6 && farStoreBags.add(List.of(home, bag)))
+                    .forEach(plan(home)::addFarStoreBags);
             if (TiedLines.isWaivedIn(rule.lines())) {
                 plan(home).setHasUnderHolds(true);
             }

@@ -1,7 +1,6 @@
 package org.rouse.shard.firing;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +10,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.HeldUp;
 import org.rouse.messages.proto.Reason;
 import org.rouse.platform.Loop;
+import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Resets;
@@ -40,13 +40,14 @@ final class EventOrder {
     private final Trigger trigger;
     private final LeaderContext context;
 
-    /** Each is a device and a point. */
-    private final Set<List<Object>> outputs = new HashSet<>();
+    private final Set<Commanded> outputs = new HashSet<>();
 
     /** The rule's firing whose last attempt ended with {@code nok}. */
     private @Nullable OwedFiring refused;
 
     private Loop.@Nullable Timer looking;
+
+    private record Commanded(String device, Expression point) {}
 
     /** An older event's rule, and its device. */
     private record Rival(Trigger trigger, String device) {}
@@ -57,7 +58,7 @@ final class EventOrder {
         for (List<Line> course : trigger.taken.isEmpty() ? List.<List<Line>>of() : trigger.rule.courses()) {
             for (Line line : course) {
                 if (line instanceof Line.Put put && mayBeADevice(put.bag())) {
-                    outputs.add(List.of(put.bag(), put.fields().get(0)));
+                    outputs.add(new Commanded(put.bag(), put.fields().get(0)));
                 }
             }
         }
@@ -66,7 +67,9 @@ final class EventOrder {
     boolean mayBeADevice(String bag) {
         return context.plan().owns(bag)
                 ? context.plan().devices().containsKey(bag)
-                : !Names.isBuiltIn(bag) && !trigger.firings.home.names().sites().isStoreBag(bag);
+                : !Names.isBuiltIn(bag)
+                        && !context.plan().farStores().contains(bag)
+                        && !trigger.firings.home.names().sites().isStoreBag(bag);
     }
 
     /** Whether a firing with these effects must not begin yet. The rule is then reviewed again. */
@@ -142,10 +145,12 @@ final class EventOrder {
         return null;
     }
 
+    /** A rule can outlive a plan that did not say what its far bags are. */
     private boolean isRival(Trigger other) {
         return !other.equals(trigger)
                 && other.rule.priority() == trigger.rule.priority()
-                && !Collections.disjoint(outputs, other.order.outputs);
+                && outputs.stream()
+                        .anyMatch(output -> other.order.outputs.contains(output) && mayBeADevice(output.device));
     }
 
     /** Whether only devices or other transactions keep the rule from serving a match. */

@@ -11,6 +11,7 @@ import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
+import org.rouse.rules.Owners;
 import org.rouse.rules.Resets;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Overlay;
@@ -24,7 +25,6 @@ import org.rouse.tuples.Entry;
 
 /** Takes superseded events off their devices, one commit for each. Those of a release before 0.5.0 wait until the upgrade is over. */
 public final class SupersededEvents implements TransactionSpec.Owner {
-    private static final String AUTHOR = "(superseded event)";
     private static final long RETRY_AFTER_US = 30_000_000;
 
     private final LeaderContext context;
@@ -99,7 +99,7 @@ public final class SupersededEvents implements TransactionSpec.Owner {
                         Limits.DEADLINE,
                         context.loop().wallUs(),
                         Decided.newBuilder()
-                                .setDecision(Decision.newBuilder().setRule(AUTHOR))
+                                .setDecision(Decision.newBuilder().setRule(Owners.EVENT_GIVEN_UP))
                                 .build(),
                         this),
                 null);

@@ -43,6 +43,7 @@ public final class Plan implements AlarmNumbers.Sources {
     private final Map<List<String>, FarReading> farReadings = new HashMap<>();
     private final Set<String> stores;
     private final Map<String, Derivation> farSchedules = new HashMap<>();
+    private final Set<String> farStores;
     private final Set<String> exported;
     private final Set<String> watchedAcrossBuildings;
     private final Set<String> farAlternatives = new HashSet<>();
@@ -95,6 +96,7 @@ public final class Plan implements AlarmNumbers.Sources {
                 .forEach(bag -> derivations.put(bag.getName().intern(), Derivations.read(bag.getDerivation())));
         source.getFarSchedulesList()
                 .forEach(bag -> farSchedules.put(bag.getName(), Derivations.read(bag.getDerivation())));
+        farStores = Set.copyOf(source.getFarStoreBagsList());
         letInputs = source.getLetInputsList().stream()
                 .collect(Collectors.toMap(LetInputs::getRule, LetInputs::getVariablesList));
         source.getAlarmNumbersList()
@@ -218,6 +220,11 @@ public final class Plan implements AlarmNumbers.Sources {
 
     public Set<String> stores() {
         return stores;
+    }
+
+    /** The store bags of other buildings that its rules which take tuples name. */
+    public Set<String> farStores() {
+        return farStores;
     }
 
     /** This shard's bags that other shards follow. */

@@ -1,10 +1,13 @@
 package org.rouse.simulation.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.simulation.cases.HeldOutputTest.lines;
 
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventOrderTest {
     private static final String SERVE = """
@@ -37,5 +40,24 @@ class EventOrderTest {
         assertThat(played.moves("a/latch-1").get(0) + played.moves("a/latch-2").get(0))
                 .as("the first two events")
                 .isEqualTo(5 + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a/log", "b/log"})
+    void rulesThatShareOnlyAStoreBagSupersedeNothing(String log, @TempDir Path folder) {
+        Played played = new Stage(folder)
+                .eventLasting("a/switch", 600)
+                .device("a/ready", "sensor", "0")
+                .actuators("a/pump", "b/lamp")
+                .rules("bag " + log)
+                .rules(lines("rule start; keep early events; when; get a/switch ('v', 1); rd a/ready ('v', 1);"
+                        + " do; put a/pump ('v', 1); put " + log + " ('v', 1); end"))
+                .rules(lines("rule note; when; get a/switch ('v', 2); do; put " + log + " ('v', 2); end"))
+                .sample(1_000, "a/switch", 1, "")
+                .sample(3_000, "a/switch", 2, "")
+                .sample(6_000, "a/ready", 1, "")
+                .play(15);
+
+        assertThat(played.moves("a/pump")).containsExactly(1L);
     }
 }

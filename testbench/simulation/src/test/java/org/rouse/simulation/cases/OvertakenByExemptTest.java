@@ -21,7 +21,7 @@ import org.rouse.verification.Verifier;
 
 /** A pump's start waits for a lamp's vote, and meanwhile an exempt rule shuts the pump's valve. */
 class OvertakenByExemptTest {
-    /** What each hundred seeds also do to the pump, in the same stage as its start. From 100 on that is the first. */
+    /** What each hundred seeds also do to the pump, in the first stage. */
     private static final List<String> BESIDE_THE_START = List.of(
             "",
             "get a/pump ('press', _); ",
@@ -51,6 +51,7 @@ class OvertakenByExemptTest {
         Stage stage = stage("b", "b/lamp");
         delayWordToTheHome(stage, 3_400, 2_000);
         var alarms = stage.alarmTextsAt(6_500, "withheld");
+        var later = stage.alarmTextsAt(12_000, "withheld");
 
         assertThePumpStaysOff(stage);
         assertThat(alarms.join())
@@ -58,6 +59,7 @@ class OvertakenByExemptTest {
                 .asString()
                 .startsWith("a/pump: ")
                 .contains("dead-head");
+        assertThat(later.join()).isEqualTo(alarms.join());
     }
 
     @Test
@@ -276,7 +278,7 @@ class OvertakenByExemptTest {
         String start = List.of(
                         "%s",
                         "%s; then; put a/sign ('v', 1)", "put a/sign ('v', 1); %s", "put a/sign ('v', 1); then; %s")
-                .get(random.nextInt(seed < 100 ? 4 : 3))
+                .get(random.nextInt(4))
                 .formatted(pump + "; put b/lamp ('v', 1)");
         int leakMs = 3_000 + random.nextInt(1_200);
         Stage stage = plant("b", "b/lamp", BESIDE_THE_START.get(seed / 100 % BESIDE_THE_START.size()) + start)
