@@ -13,6 +13,6 @@ In ten minutes it spent 276,285 µC, where the table allows 129,600 in an hour. 
 That was judged worse, and not tried. Calling a meeting off needs a new word to the gateway, and would save only those that have yet to take place.
 
 **Fix.** The meeting is made cheap, and the rule is not paced. The gateway adds up how long a device has been attentive since its last vote. Past 75 s it asks for a slot every 5 s in place of 250 ms (`AttendPace`).
-A match that does last waits up to 5 s longer, once. At 4 s an hour of such matches still cost 0.28 of a day. Listening in the windows alone was passed over: with a period of 20 s a round would outlast its deadline.
+A match that does last waits [up to 5 s longer](bug-slow-pace-misses-the-deadline.md), once. At 4 s an hour of such matches still cost 0.28 of a day. Listening in the windows alone was passed over: with a period of 20 s a round would outlast its deadline.
 
 **Test.** `VainMeetingsTest.aMatchThatKeepsEndingBeforeTheMeetingKeepsToTheTableForAnHourAndOneThatLastsIsServed`.

@@ -301,7 +301,11 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         } else if (!(stalls.dropsSamples(nowUs)
                 && received.items().stream().anyMatch(Uplink.Sample.class::isInstance))) {
             policy.heard(peer, received.items());
+            boolean owedMeeting = nowUs < peer.tellsMeetingUs;
             UplinkItems.take(peer, received, nowUs, unread.mayHaveWaitedMs());
+            if (!owedMeeting && nowUs < peer.tellsMeetingUs) {
+                loop.after(peer.tellsMeetingUs - nowUs, () -> UplinkItems.tellAttentive(peer, loop.nowUs()));
+            }
         }
         policy.changed(peer);
     }

@@ -35,6 +35,9 @@ public final class ListenWindows {
     /** Enough for a round, and too little to put a renewal off. */
     private static final long LEAST_PROMISED_US = 5_000_000;
 
+    /** From a pong until the prepare that it brings about has crossed a far path. */
+    private static final long PREPARE_FOLLOWS_US = 100_000;
+
     private static final int ATTEND_LISTEN_MS = 8;
     private static final int ATTEND_LISTEN_A_HOP_MS = 6;
 
@@ -102,6 +105,15 @@ public final class ListenWindows {
     long promisedUs(long nowUs) {
         long leftUs = Math.max(0, surelyUntilUs - nowUs);
         return Math.max(leftUs - reserveMs(attendPeriodMs) * US_A_MS, Math.min(leftUs, LEAST_PROMISED_US));
+    }
+
+    /**
+     * When a round should begin for a device that has just been met. At the slow pace its next slot is a whole deadline away, so
+     * a round that began at once would end just before its vote.
+     */
+    long roundBeginsUs(long nowUs) {
+        long listensUs = nextUs(nowUs + PREPARE_FOLLOWS_US, nowUs);
+        return Math.max(nowUs, listensUs - PREPARE_FOLLOWS_US - AttendPace.CALM_PERIOD_MS * US_A_MS);
     }
 
     private int reserveMs(int periodMs) {

@@ -79,6 +79,9 @@ public final class Peer {
     /** Until then it is pinged for the time of its windows, whatever else it says. */
     long phaseWantedUntilUs = Long.MIN_VALUE;
 
+    /** It has been met in its window, and its shard is told so at this time. */
+    long tellsMeetingUs = Long.MIN_VALUE;
+
     long offerClockAheadUs;
 
     final StampOrigin stamps = new StampOrigin();

@@ -272,6 +272,9 @@ final class ShardItems {
     }
 
     private static void probe(Peer peer, Effort effort, long nowUs) {
+        if (nowUs < peer.tellsMeetingUs) {
+            return;
+        }
         long attentiveUs = peer.listenWindows().promisedUs(nowUs);
         if (peer.hearsCalls() && nowUs - peer.heardUs < JUST_HEARD_US && !effort.getWantsAFrame()) {
             peer.tell(peer.item().setReachableMs(0));

@@ -187,15 +187,27 @@ final class UplinkItems {
     }
 
     private static void pong(Peer peer, Uplink.Pong pong, long nowUs) {
+        boolean isMeeting = peer.listenWindows().attentiveForUs(nowUs) == 0;
         peer.learnWindows(nowUs, pong.windowInMs(), pong.attentiveMs(), true);
         if (!peer.hearsCalls() && pong.attentiveMs() > 0) {
             peer.probedUntilUs = Long.MIN_VALUE;
-            long promisedUs =
-                    peer.listenWindows().promisedUs(nowUs - peer.path().crossingUs());
-            peer.tell(peer.item().setReachableMs((int) (promisedUs / 1_000)));
+            if (isMeeting) {
+                peer.tellsMeetingUs = peer.listenWindows().roundBeginsUs(nowUs);
+            }
+            if (nowUs >= peer.tellsMeetingUs) {
+                tellAttentive(peer, nowUs);
+            }
         } else if (!peer.hearsCalls() && pong.spent() && peer.isProbed(nowUs)) {
             peer.probedUntilUs = Long.MIN_VALUE;
             peer.tell(peer.item().setVote(Vote.newBuilder().setAnswer(Vote.Answer.BUDGET)));
+        }
+    }
+
+    static void tellAttentive(Peer peer, long nowUs) {
+        long promisedMs = peer.listenWindows().promisedUs(nowUs - peer.path().crossingUs()) / 1_000;
+        // Zero would say that it always listens.
+        if (promisedMs > 0) {
+            peer.tell(peer.item().setReachableMs((int) promisedMs));
         }
     }
 }

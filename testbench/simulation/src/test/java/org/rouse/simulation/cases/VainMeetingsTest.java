@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.Energy;
 
@@ -111,6 +112,22 @@ class VainMeetingsTest {
     void aMatchThatKeepsEndingBeforeTheMeetingKeepsToTheTableForAnHourAndOneThatLastsIsServed() {
         assertThat(flickerForAnHour(300).lines("a/valve", DeviceLine.Event.ACT))
                 .anyMatch(act -> act.atUs() > 3_640_000_000L);
+    }
+
+    /** Its slots are then a whole deadline apart. */
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3, 4, 5})
+    void aDeviceThatIsMetAtTheSlowPaceVotesWithinTheDeadline(long seed) {
+        stage.radio(seed, "").rules(WHEN + " put a/valve (\"v\", 1)\nend");
+        for (long atMs = 10_000; atMs < 200_000; atMs += 20_000) {
+            stage.sample(atMs, "a/smoke", 1, "").sample(atMs + 100, "a/smoke", 0, "");
+        }
+        Played played = stage.sample(300_000, "a/smoke", 1, "").play(330);
+
+        assertThat(played.attempts("open"))
+                .filteredOn(attempt -> attempt.decidedUs() > 300_000_000)
+                .noneMatch(attempt -> "unreachable".equals(attempt.reason()))
+                .anyMatch(Attempt::committed);
     }
 
     @Test
