@@ -196,6 +196,44 @@ class CrowdedCellTest {
     }
 
     @Test
+    void safetyThatHasRunOutOfTimeOnceIsSoonTriedAgain() {
+        muteDampers();
+        submit(ALL_DAMPERS, Urgency.SAFETY, 3_000);
+        campus.pass(3_100);
+        gateway.mute.clear();
+        campus.pass(13_000);
+        List<ShardReply> again = submit(ALL_DAMPERS, Urgency.SAFETY, 3_000);
+        campus.pass(100);
+
+        assertThat(decision(again).getOutcome()).isEqualTo(COMMITTED);
+    }
+
+    @Test
+    void whereFramesCollideARoundOfSeveralFarDevicesGoesAloneHoweverLongItTakes() {
+        RadioPath.Builder colliding =
+                RadioPath.newBuilder().setHops(3).setLossPercent(20).setSlowerPercent(50);
+        IntStream.range(0, 20)
+                .forEach(index -> gateway.send(
+                        "a/damper-" + index, GatewayItem.newBuilder().setPath(colliding)));
+        muteDampers();
+        campus.pass(10);
+        for (int first : List.of(0, 5)) {
+            submit(
+                    IntStream.range(first, first + 5)
+                            .mapToObj(index -> "put a/damper-" + index + " (\"v\", 1)")
+                            .collect(Collectors.joining("; ")),
+                    Urgency.NORMAL,
+                    10_000);
+        }
+        campus.pass(3_000);
+        assertThat(prepared()).contains("a/damper-0").doesNotContain("a/damper-5");
+
+        gateway.mute.clear();
+        campus.pass(100);
+        assertThat(prepared()).contains("a/damper-5");
+    }
+
+    @Test
     void aWideRoundAsksItsSensorOnceMoreAndBeforeItsLastVoteIsIn() {
         muteDampers();
         List<ShardReply> reply = submit("rd a/temp-0 (\"v\", < 30); " + ALL_DAMPERS, Urgency.SAFETY, 10_000);

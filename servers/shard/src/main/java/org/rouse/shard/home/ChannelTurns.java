@@ -38,13 +38,16 @@ import org.rouse.shard.proto.Progress;
  * nearly too late.
  */
 public final class ChannelTurns {
-    /** The channel time that the votes of the rounds under way may need. One round counts for half of it at most. */
+    /**
+     * The channel time that the votes of the rounds under way may need. One round counts for half of it at most. But where frames
+     * collide, two that need so much take longer together than one after the other, so each goes alone. A wide one would keep all waiting.
+     */
     private static final long MOST_UNDER_WAY_US = 150_000;
 
     /** A round on poor paths spends most of its time waiting for what was lost, so it takes this many to fill a channel. */
     private static final int LEAST_ROUNDS = 12;
 
-    /** A round that takes longer is waiting for something other than the channel. */
+    /** A round that takes longer is waiting for something other than the channel, unless it goes alone. */
     private static final long LONGEST_TURN_US = 2_000_000;
 
     /** What a round in a full cell needs. */
@@ -112,6 +115,10 @@ public final class ChannelTurns {
             this.channel = channel;
             this.device = device;
             this.costUs = costUs;
+        }
+
+        boolean goesAlone() {
+            return costUs == MOST_UNDER_WAY_US;
         }
     }
 
@@ -182,7 +189,7 @@ public final class ChannelTurns {
         }
         for (Turn turn : inOrder()) {
             if (turn.channel.underWay.contains(turn)) {
-                if (context.steadyUs() - turn.sinceUs > LONGEST_TURN_US) {
+                if (context.steadyUs() - turn.sinceUs > LONGEST_TURN_US && !turn.goesAlone()) {
                     leave(turn.transaction);
                 }
             } else if (turn.channel.waiting.contains(turn) && isTooLate(turn.transaction)) {
@@ -218,13 +225,17 @@ public final class ChannelTurns {
                 costUs += VotingTime.likelyUs(cells.path(device));
             }
         }
-        return last == null
-                ? null
-                : new Turn(
-                        transaction,
-                        channels.computeIfAbsent(last.getCell(), Channel::new),
-                        last.getName(),
-                        Math.min(costUs, MOST_UNDER_WAY_US / 2));
+        if (last == null) {
+            return null;
+        }
+        boolean goesAlone = costUs >= MOST_UNDER_WAY_US / 2
+                && script.width() < VotingTime.FEWEST_TO_FILL
+                && cells.path(last).getSlowerPercent() > 0;
+        return new Turn(
+                transaction,
+                channels.computeIfAbsent(last.getCell(), Channel::new),
+                last.getName(),
+                goesAlone ? MOST_UNDER_WAY_US : Math.min(costUs, MOST_UNDER_WAY_US / 2));
     }
 
     private boolean counts(DeviceSpec device, HomeTransaction transaction) {

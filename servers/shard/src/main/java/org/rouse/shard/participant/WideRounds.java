@@ -8,6 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Limits;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.LeaderContext;
@@ -26,6 +27,9 @@ public final class WideRounds {
 
     /** The first failure of a round that nearly fits may be bad luck. */
     private static final long BRIEF_REFUSAL_US = 8_000_000;
+
+    /** After its first failure, {@code safety} waits only for that round's last locks to end. A round among them fails too. */
+    private static final long SAFETYS_REFUSAL_US = 12_000_000;
 
     private static final long REFUSAL_US = 30_000_000;
     private static final long LONG_REFUSAL_US = 120_000_000;
@@ -93,7 +97,7 @@ public final class WideRounds {
         Doubt doubt = branch.doubt;
         VotingTime stale = staleRead(branch);
         if (doubt != null) {
-            failures.put(doubt.cell, new Failure(doubt, nowUs + refusalUs(doubt, stale != null)));
+            failures.put(doubt.cell, new Failure(doubt, nowUs + refusalUs(branch, doubt, stale != null)));
         }
         if (doubt != null && doubt.blamesCell) {
             refusals.put(doubt.cell, new Refusal(doubt.why, nowUs));
@@ -103,10 +107,11 @@ public final class WideRounds {
     }
 
     /** {@code allAnswered} shows that no fault was the cause, so there is none whose end the refusal could outlast. */
-    private long refusalUs(Doubt doubt, boolean allAnswered) {
+    private long refusalUs(Branch branch, Doubt doubt, boolean allAnswered) {
         Failure last = failures.get(doubt.cell);
         if (last == null || context.steadyUs() >= last.refusesUntilUs + IN_A_ROW_US) {
-            return doubt.nearlyFits ? BRIEF_REFUSAL_US : REFUSAL_US;
+            long unlikelyUs = branch.urgency == Urgency.SAFETY ? SAFETYS_REFUSAL_US : REFUSAL_US;
+            return doubt.nearlyFits ? BRIEF_REFUSAL_US : unlikelyUs;
         }
         return allAnswered && !doubt.nearlyFits ? LONG_REFUSAL_US : REFUSAL_US;
     }
