@@ -22,4 +22,11 @@ before the asking during the outage is counted.
 **Why it is not mended yet.** Asking more often, or in more copies, mends the first and worsens the second. A gateway that kept the phases
 across a restart could mend both.
 
-**Tests.** Two in `DeepSleepersTest`, each of one seed. If one passes after timing has moved, try twenty seeds before calling it mended.
+**Tests.** Two in `DeepSleepersTest`. With one seed each, both passed once timing had moved. So each now plays a larger ward until one of 24 seeds shows its bug.
+
+| outage | valves | `lock-bound` | `battery-bound` |
+|---|---|---|---|
+| 200 s | 12 | 4 of 40 | 0 |
+| 75 s | 20 | 4 of 40 | 0 |
+| 200 s | 30 | 5 of 12 | 0 |
+| 90 s | 40, played until their second meeting is over | 3 of 6 | 2 of 6 |

@@ -14,11 +14,12 @@ import org.rouse.verification.Verifier;
 /** Valves with no wake-up receiver, whose windows are far apart. */
 class DeepSleepersTest {
     private static final int MATCH_S = 10;
+    private static final int OUTAGE_SEEDS = 24;
 
-    private final Stage stage;
+    private final Path folder;
 
     DeepSleepersTest(@TempDir Path folder) {
-        stage = new Stage(folder);
+        this.folder = folder;
     }
 
     @ParameterizedTest
@@ -30,7 +31,7 @@ class DeepSleepersTest {
         "8, 900, 3, 0.2, 5"
     })
     void aMatchThatLastsTwoWakePeriodsIsServed(int valves, int periodS, int hops, double loss, long seed) {
-        ward(valves, periodS, hops, loss, seed).sample(MATCH_S * 1_000, "a/stat", 15, "");
+        Stage stage = ward(valves, periodS, hops, loss, seed).sample(MATCH_S * 1_000, "a/stat", 15, "");
 
         Played played = stage.play(MATCH_S + 2L * periodS);
 
@@ -40,7 +41,7 @@ class DeepSleepersTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16})
     void aRestartedGatewayFindsEachInItsFirstWindow(long seed) {
-        ward(4, 20, 3, 0.2, seed).sample(MATCH_S * 1_000, "a/stat", 15, "");
+        Stage stage = ward(4, 20, 3, 0.2, seed).sample(MATCH_S * 1_000, "a/stat", 15, "");
 
         Played played =
                 stage.fault("at: 7s, do: kill, target: gateway a/gw, for: 2s").play(MATCH_S + 30);
@@ -53,26 +54,32 @@ class DeepSleepersTest {
     @Test
     @KnownBug(name = "sleepers-after-an-outage", failsWith = "lock-bound")
     void locksEndInTimeAfterALongOutage() {
-        assertPromisesHold(ward(12, 240, 3, 0.2, 7), 200, 540);
+        assertPromisesHold(30, 200, 540, "battery-bound");
     }
 
     @Test
     @KnownBug(name = "sleepers-after-an-outage", failsWith = "battery-bound")
     void aRoundThatAnOutageCutsShortWastesNoMoreThanItsShare() {
-        assertPromisesHold(ward(20, 240, 3, 0.2, 5), 75, 400);
+        assertPromisesHold(40, 90, 660, "lock-bound");
     }
 
-    /** The gateway dies while the valves are locked. */
-    private static void assertPromisesHold(Stage ward, int outageS, int durationS) {
-        Played played = ward.sample(MATCH_S * 1_000, "a/stat", 15, "")
-                .fault("when: locked heat, do: kill, target: gateway a/gw, for: " + outageS + "s")
-                .playUnjudged(durationS);
+    /** The gateway dies while the valves are locked. About one seed in three shows each bug, and {@code otherBug} has its own test. */
+    private void assertPromisesHold(int valves, int outageS, int durationS, String otherBug) {
+        for (long seed = 1; seed <= OUTAGE_SEEDS; seed++) {
+            Played played = ward(valves, 240, 3, 0.2, seed)
+                    .sample(MATCH_S * 1_000, "a/stat", 15, "")
+                    .fault("when: locked heat, do: kill, target: gateway a/gw, for: " + outageS + "s")
+                    .playUnjudged(durationS);
 
-        assertThat(Verifier.verify(played.scenario(), played.record()).violations())
-                .isEmpty();
+            assertThat(Verifier.verify(played.scenario(), played.record()).violations())
+                    .as("seed " + seed)
+                    .filteredOn(violation -> !violation.check().equals(otherBug))
+                    .isEmpty();
+        }
     }
 
     private Stage ward(int valves, int periodS, int hops, double loss, long seed) {
+        Stage stage = new Stage(folder.resolve("seed-" + seed));
         stage.radio(seed, "").path(hops, loss).device("a/stat", "sensor", "21");
         stage.withoutWakeReceiver().wakePeriodS(periodS);
         for (int valve = 0; valve < valves; valve++) {
