@@ -228,11 +228,11 @@ class ShiftTest(ClusterCase):
         self.assertGreater(losses[0], 0)
         self.assertEqual("\ufeff" + ",".join(links[0]), self.run_rouse("links", "--csv").stdout.splitlines()[0])
 
-        slowest = self.rouse("slow", "--by", "room")["rows"]
+        slowest = self.rouse("slow")["rows"]
         self.assertEqual([row["mean_ms"] for row in slowest], sorted((row["mean_ms"] for row in slowest), reverse=True))
         blamed = next(row["device"] for row in slowest if row.get("device"))
-        self.assertRegex(self.run_rouse("slow").stdout, r"\d+ ms +\d+ ms +\S+ +\d+%")
-        self.visit("slow?by=room")
+        self.assertRegex(self.run_rouse("slow", "--by", "room").stdout, r"\d+ ms +\d+ ms +\S+ +\d+%")
+        self.visit("slow")
         self.browser.await_text("tbody", blamed)
         self.look("slow")
 

@@ -120,7 +120,7 @@ class WithoutAClusterTest(unittest.TestCase):
 
     def test_nodes_by_hand(self):
         shell = Reader(self).start("docs/guide/running.md", "cluster.csv")
-        shell.printed("running 5 devices")
+        shell.printed("running 6 devices")
         shell.process.stdin.write(b"h/lab-1/co2 ppm 1200\n")
         shell.process.stdin.flush()
         shell.printed(r'h/lab-1/fan \w+ \("speed", 80\)')
