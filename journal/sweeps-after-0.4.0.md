@@ -10,6 +10,7 @@ Only the first had the rough seeds. The others were run with `--skip-rough`.
 | `83ec5ee3` | 5,000 from 87000001 | 4 |
 
 Seeds 84000173, 84000202 and 84000816 failed `no-progress` because a `safety` stage waited for a person, and lesser puts waited with it. A seed that ends so is now played again with an operator who acknowledges `dropped`.
+That holds too if `no-bag-blocked` names only the bags that the stage is owed, as 84000816 later did. The second play must pass every check.
 Seeds 87003539 and 87004248 were [two](bug-superseded-event-frees-an-older-one.md) [bugs](bug-first-word-ends-a-safety-put.md), now mended.
 Seeds 86015321 and 86016641 pass since [the fix for a restarted sensor](bug-new-match-after-a-restart-is-superseded.md), and were not traced.
 

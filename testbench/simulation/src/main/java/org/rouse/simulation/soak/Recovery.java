@@ -82,13 +82,15 @@ final class Recovery {
         }
     }
 
-    /** Whether a {@code safety} commit's put after {@code then} has been neither carried out nor superseded. */
-    static boolean owesASafetyPut(Scenario scenario, RunRecord record) {
+    /** The bags where a {@code safety} commit's put after {@code then} has been neither carried out nor superseded. */
+    static List<String> bagsOwedASafetyPut(Scenario scenario, RunRecord record) {
         return record.transactions().stream()
                 .filter(attempt -> attempt.committed() && isSafety(scenario, attempt))
-                .anyMatch(origin -> origin.ops().stream()
+                .flatMap(origin -> origin.ops().stream()
                         .filter(op -> op.stage() > 0 && op.verb() == RecordedOp.Verb.PUT)
-                        .anyMatch(op -> !isOver(new Attempt.Stage(origin.txn(), op.stage()), op.bag(), record)));
+                        .filter(op -> !isOver(new Attempt.Stage(origin.txn(), op.stage()), op.bag(), record)))
+                .map(RecordedOp::bag)
+                .toList();
     }
 
     private static boolean isSafety(Scenario scenario, Attempt attempt) {

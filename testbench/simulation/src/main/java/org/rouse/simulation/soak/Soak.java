@@ -126,10 +126,10 @@ public final class Soak {
         RunRecord record = play(trial::scenario, trial::play, out, failures);
         List<String> doubts = Recovery.doubts(trial.scenario().site(), record);
         if (calm == LONGEST) {
-            if (!isAttended
-                    && failures.isEmpty()
-                    && !doubts.isEmpty()
-                    && Recovery.owesASafetyPut(trial.scenario(), record)) {
+            List<String> owed = Recovery.bagsOwedASafetyPut(trial.scenario(), record);
+            boolean onlyTheyAreBlocked = failures.stream().allMatch(failure -> owed.stream()
+                    .anyMatch(bag -> failure.startsWith("no-bag-blocked: " + bag + " ")));
+            if (!isAttended && onlyTheyAreBlocked && !doubts.isEmpty() && !owed.isEmpty()) {
                 return run(seed, calm, true, out);
             }
             failures.addAll(doubts);
