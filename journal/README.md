@@ -152,6 +152,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [What the fixes of wrong answers cost the main job](cost-of-the-right-answers.md)
 - [References in place of names](references-to-bags.md)
 - [The node's time: all but the leader's thread](node-time.md)
+- [A shorter path for a firing](shorter-firing.md)
 
 ### Overload
 
@@ -216,6 +217,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Measuring the finished whole](final-runs.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Waits to the last stage, and figures that outlast a leader](daily-figures.md)
+- [The health system with held stages](health-system-with-held-stages.md)
 
 ## Bugs
 
@@ -847,6 +849,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [An emulated chip fell silent for good](bug-chips-frame-is-lost-in-the-air.md)
 - [Reports stayed spaced for 20 s after a blackout](bug-spacing-outlasts-a-blackout.md)
 - [A torn record moved an output twice](bug-torn-record-moves-an-output-twice.md)
+- [Rounds in a deep cell slowed each other](bug-deep-rounds-collide.md)
 
 ### Replication and overload
 
@@ -906,6 +909,9 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Differing cluster files founded a second cluster](bug-differing-files-found-a-second-cluster.md)
 - [A busy building's late answers passed for silence](bug-far-work-is-unanswered.md)
 - [Two slow disks were both safe to restart](bug-two-slow-disks-pass-for-spares.md)
+- [Rules that share only a store bag in another building superseded each other's events](bug-far-store-bag-makes-rivals.md)
+- [A device at the slow pace voted just after the deadline](bug-slow-pace-misses-the-deadline.md)
+- [One unlucky round shut out a safety rule for 30 s](bug-unlucky-round-shuts-out-safety.md)
 
 ### Security
 
