@@ -22,6 +22,7 @@ enum LineKind {
     STALE_VOTE(RecordLine.StaleVote.class),
     ADDED_RULES(RecordLine.AddedRules.class),
     HEALTH(RecordLine.Health.class),
+    SERVICE_ASKED(RecordLine.ServiceAsked.class),
     WITHHELD(RecordLine.Withheld.class),
     PROPOSED(RecordLine.Proposed.class),
     LAST_HEARD(RecordLine.LastHeard.class),

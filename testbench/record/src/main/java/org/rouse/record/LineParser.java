@@ -65,6 +65,12 @@ final class LineParser {
                         name(line, "device"),
                         name(line, "state"),
                         line.path("leave_out").asBoolean());
+            case SERVICE_ASKED ->
+                new RecordLine.ServiceAsked(
+                        time(line, "t"),
+                        name(line, "device"),
+                        time(line, "for"),
+                        line.path("leave_out").asBoolean());
             case WITHHELD -> new RecordLine.Withheld(name(line, "txn"), name(line, "device"));
             case PROPOSED -> new RecordLine.Proposed(time(line, "t"), name(line, "txn"));
             case LAST_HEARD -> new RecordLine.LastHeard(time(line, "t"), name(line, "txn"), name(line, "device"));

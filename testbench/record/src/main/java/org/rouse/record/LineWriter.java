@@ -59,6 +59,7 @@ public final class LineWriter implements Closeable {
             case ACKNOWLEDGED -> acknowledged((RecordLine.Acknowledged) line);
             case ADDED_RULES -> json.writeStringField("text", ((RecordLine.AddedRules) line).text());
             case HEALTH -> health((RecordLine.Health) line);
+            case SERVICE_ASKED -> serviceAsked((RecordLine.ServiceAsked) line);
             case WITHHELD -> withheld((RecordLine.Withheld) line);
             case STALE_VOTE -> staleVote((RecordLine.StaleVote) line);
             case PROPOSED -> proposed((RecordLine.Proposed) line);
@@ -242,6 +243,13 @@ public final class LineWriter implements Closeable {
         time("t", line.atUs());
         json.writeStringField("device", line.device());
         json.writeStringField("state", line.state());
+        json.writeBooleanField("leave_out", line.leaveOut());
+    }
+
+    private void serviceAsked(RecordLine.ServiceAsked line) throws IOException {
+        time("t", line.atUs());
+        json.writeStringField("device", line.device());
+        time("for", line.forUs());
         json.writeBooleanField("leave_out", line.leaveOut());
     }
 

@@ -23,6 +23,7 @@ public sealed interface RecordLine
                 RecordLine.StaleVote,
                 RecordLine.Withheld,
                 RecordLine.Health,
+                RecordLine.ServiceAsked,
                 RecordLine.AddedRules,
                 RecordLine.Proposed,
                 RecordLine.LastHeard,
@@ -74,6 +75,9 @@ public sealed interface RecordLine
      * @param leaveOut whether an operator's word makes all its commands count as saying {@code if able}
      */
     record Health(long atUs, String device, String state, boolean leaveOut) implements RecordLine {}
+
+    /** An operator has asked for a device to be out of service for so long, or with zero to be back. The order may have failed. */
+    record ServiceAsked(long atUs, String device, long forUs, boolean leaveOut) implements RecordLine {}
 
     /** Rules that an edit put beside the scenario's own for a time. */
     record AddedRules(String text) implements RecordLine {}

@@ -93,6 +93,7 @@ public final class RecordMerge {
         readable.forEach((sample, atUs) -> extras.add(new ShownSample(atUs + shiftUs, sample.device(), sample.id())));
         extras.addAll(sorted(RecordLine.WakeCalls.class, RecordLine.WakeCalls::atUs));
         extras.addAll(sorted(RecordLine.Proposed.class, RecordLine.Proposed::atUs));
+        extras.addAll(sorted(RecordLine.ServiceAsked.class, RecordLine.ServiceAsked::atUs));
         extras.addAll(sorted(RecordLine.LastHeard.class, RecordLine.LastHeard::atUs));
         extras.addAll(sorted(RecordLine.Silence.class, RecordLine.Silence::fromUs));
         others.stream().filter(RecordLine.ColdStart.class::isInstance).forEach(extras::add);
@@ -223,6 +224,9 @@ public final class RecordMerge {
         }
         if (line instanceof RecordLine.Proposed proposed) {
             return new RecordLine.Proposed(proposed.atUs() + us, proposed.txn());
+        }
+        if (line instanceof RecordLine.ServiceAsked order) {
+            return new RecordLine.ServiceAsked(order.atUs() + us, order.device(), order.forUs(), order.leaveOut());
         }
         if (line instanceof RecordLine.LastHeard heard) {
             return new RecordLine.LastHeard(heard.atUs() + us, heard.txn(), heard.device());

@@ -39,6 +39,18 @@ class ProgressChecksTest {
     }
 
     @Test
+    void aSafetyRuleWithASpentDeviceHasOnlyAQuietMinuteMore() {
+        Story safety = new Story(Story.PURGE.replace("when", "priority safety\nwhen"));
+        safety.endsAt(400_000).line(new Energy(Story.us(400_000), FAN, 9000, 54_000, 12_000, 4, 8, 8, 0, 0, 0, 0));
+        for (int atMs = 10_000; atMs <= 130_000; atMs += 10_000) {
+            safety.ppm(atMs, 1500, "purge");
+        }
+        safety.passes(Check.NO_RULE_STARVED);
+        safety.ppm(140_000, 1500, "purge");
+        safety.breaks(Check.NO_RULE_STARVED, "served none");
+    }
+
+    @Test
     void anExplicitOverloadEndsTheCount() {
         unservedEveryTenSeconds(10);
         story.txn(45_000).rule("purge").abort("overload");

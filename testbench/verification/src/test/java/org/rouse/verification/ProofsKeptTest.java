@@ -63,6 +63,21 @@ class ProofsKeptTest {
         plant.judge(false, Check.PROOFS, "no proof was awaited");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void onlyAStageThatAwaitsAProofKeepsNoPoint(boolean isLegal) {
+        PlantStory other = new PlantStory("");
+        String proof = "then when rd a/s ('v', > 0) within 10s; ";
+        other.client(
+                1_000,
+                NORMAL,
+                "put a/fan ('v', 80); " + (isLegal ? proof : "then; ") + "put a/valve ('v', 1); "
+                        + (isLegal ? "then; " : proof) + "put a/damper ('v', 100)");
+        other.client(900, 2_000, NORMAL, "put a/valve ('v', 0)");
+
+        other.judge(isLegal, Check.THEN_ORDER, "still kept its point");
+    }
+
     private void fail(int atMs) {
         plant.aborts(atMs, null, new Attempt.Stage(origin.txn(), 1), "unproven", "a/s");
     }

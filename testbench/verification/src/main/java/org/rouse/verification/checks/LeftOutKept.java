@@ -38,6 +38,9 @@ final class LeftOutKept {
                 if (op.leftOut() != null) {
                     check.judgeLeaving(commit, op);
                 }
+                if ((op.leftOut() != null || op.ifAble()) && !check.mayBeLeftOut(commit, op)) {
+                    findings.add(op.bag() + " could be left out, and nobody had allowed that", commit.attempt());
+                }
                 if (op.isOwed() && ReplayedPlant.isLastWord(commit.attempt().ops(), op)) {
                     check.judgeFate(commit, op);
                 }
@@ -54,14 +57,21 @@ final class LeftOutKept {
         if (!history.absences().of(op.bag()).touches(fromUs, toUs)) {
             findings.add(op.bag() + " was left out, and was not absent", commit.attempt());
         }
-        boolean saysSo = sources.of(commit.origin()).stream()
-                .flatMap(source -> source.lines().stream())
-                .filter(Line::ifAble)
-                .anyMatch(line -> op.bag().equals(line.bag()));
-        if (!saysSo
-                && !history.absences().waived(op.bag()).touches(commit.origin().begunUs() - Times.SECOND_US, toUs)) {
-            findings.add(op.bag() + " was left out, and nobody had allowed that", commit.attempt());
-        }
+    }
+
+    /** An op that is left out needs the word of each line on its device in its stage. The other checks trust an op that claims its own. */
+    private boolean mayBeLeftOut(Commit commit, RecordedOp op) {
+        int stage = commit.attempt().follows() == null ? op.writtenStage() : commit.writtenStage();
+        return history.absences()
+                        .waived(op.bag())
+                        .touches(commit.origin().begunUs() - Times.SECOND_US, commit.decidedUs() + Times.SECOND_US)
+                || sources.of(commit.origin()).stream().anyMatch(source -> {
+                    List<Line> own = source.lines().stream()
+                            .filter(line -> op.bag().equals(line.bag()) && line.stage() == stage)
+                            .toList();
+                    return own.stream().anyMatch(Line::ifAble)
+                            && (op.leftOut() == null || own.stream().allMatch(Line::ifAble));
+                });
     }
 
     private void judgeDelivery(Commit delivery) {

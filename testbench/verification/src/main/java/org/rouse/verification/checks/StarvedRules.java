@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.rouse.record.Attempt;
 import org.rouse.rules.Line;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.scenario.Link;
 import org.rouse.verification.history.Commit;
@@ -24,11 +25,12 @@ import org.rouse.verification.room.Expected;
  * A rule that the scenario keeps expecting commits at least once a minute, unless an outage is in its way or it is refused as {@code overload}
  * or as too wide for its cell.
  * One starved rule hardly shows in a whole site's figures. An alarm is no excuse. A rule that takes no device's events may be rationed to one
- * commit in five minutes, if the meters show that one of its devices has spent its share.
+ * commit in five minutes, if the meters show that one of its devices has spent its share. At {@code manual} or {@code safety} only a quiet minute is added.
  */
 final class StarvedRules {
     private static final long LONGEST_US = 60 * Times.SECOND_US;
     private static final long LONGEST_RATIONED_US = 5 * LONGEST_US;
+    private static final long QUIET_US = 60 * Times.SECOND_US;
     private static final int FEWEST_TO_JUDGE = 5;
     private static final double HOP_US = 2_200;
     private static final long OLDEST_VOTE_US = 2 * Times.SECOND_US;
@@ -52,7 +54,11 @@ final class StarvedRules {
                 .preventing(history.devicesOf(rule.lines()))
                 .union(history.outages().on(rule, "disable"))
                 .lengthened(TimeBounds.LOCK_US);
-        long longestUs = mayBeRationed(history, rule, strained) ? LONGEST_RATIONED_US : LONGEST_US;
+        long longestUs = !mayBeRationed(history, rule, strained)
+                ? LONGEST_US
+                : rule.priority() == Priority.SAFETY || rule.priority() == Priority.MANUAL
+                        ? QUIET_US + LONGEST_US
+                        : LONGEST_RATIONED_US;
         List<Expected> streak = new ArrayList<>();
         for (Expected firing : unserved) {
             long lastUs = atUs(streak.isEmpty() ? firing : streak.get(streak.size() - 1));

@@ -298,7 +298,7 @@ final class ThenOrder {
                     carried.commit.attempt());
         }
         if (superseder.origin.decidedUs() + history.slackUs() + Times.SECOND_US < commit.decidedUs() + KEPT_US
-                && (commit.course().proofs().isEmpty()
+                && (!commit.course().awaitsAProof(op.stage())
                         || superseder.origin.begunUs() > commit.course().chosenUs(op.stage()) + history.slackUs())
                 && (isSafety(commit) || !isSafety(superseder.origin))) {
             findings.add(

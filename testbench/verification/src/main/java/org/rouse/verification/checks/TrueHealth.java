@@ -2,6 +2,7 @@ package org.rouse.verification.checks;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordLine;
@@ -24,9 +25,13 @@ final class TrueHealth {
     private static final long NOTICED_WITHIN_US = 13 * 60 * Times.SECOND_US;
     private static final long TOLD_WITHIN_US = 120 * Times.SECOND_US;
 
+    /** An order may be sent again for so long. */
+    private static final long ORDERED_WITHIN_US = 10 * Times.SECOND_US;
+
     private TrueHealth() {}
 
     static void check(History history, Findings findings) {
+        history.devices().forEach(device -> judgeOrders(history, device, findings));
         for (Commit commit : history.commits()) {
             for (RecordedOp op : commit.ops()) {
                 if (op.verb() == RecordedOp.Verb.RD && Names.isHealth(op.bag())) {
@@ -44,6 +49,33 @@ final class TrueHealth {
             if (Names.isHealth(bag.bag())) {
                 bag.tuples()
                         .forEach(tuple -> judge(history, tuple, history.closingUs(), history.endUs(), null, findings));
+            }
+        }
+    }
+
+    /** The other checks excuse much while the log has a device out of service, so that must rest on an order whose time is not long up. */
+    private static void judgeOrders(History history, DeviceHistory device, Findings findings) {
+        Spans waived = history.absences().waived(device.name());
+        Spans out = device.spec().outOfService()
+                ? waived
+                : history.outages().on(device, "out-of-service").union(waived);
+        List<RecordLine.ServiceAsked> orders = history.record().extras(RecordLine.ServiceAsked.class).stream()
+                .filter(order -> order.device().equals(device.name()) && order.forUs() > 0)
+                .toList();
+        for (Spans.Span span : out.spans()) {
+            long toUs = Math.min(span.toUs(), history.endUs());
+            boolean isWaived = waived.touches(span.fromUs(), toUs - 1);
+            if (orders.stream().noneMatch(order -> order.atUs() <= span.fromUs() + Times.SECOND_US)
+                    || (isWaived && orders.stream().noneMatch(RecordLine.ServiceAsked::leaveOut))) {
+                findings.add(
+                        device.name() + " was out of service at " + Times.text(span.fromUs())
+                                + " without such an order",
+                        orders);
+            } else if (orders.stream()
+                    .noneMatch(order -> order.atUs() <= toUs
+                            && history.outages().ofShards().longestGapUs(Math.max(order.atUs(), span.fromUs()), toUs)
+                                    <= order.forUs() + ORDERED_WITHIN_US)) {
+                findings.add(device.name() + " stayed out of service until " + Times.text(toUs), orders);
             }
         }
     }

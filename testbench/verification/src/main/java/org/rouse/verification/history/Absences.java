@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import org.rouse.record.FaultLine;
 import org.rouse.record.RecordLine;
 
-/** When each building's log said that a device took no commands. The check {@code true-health} judges whether that was so. */
+/** When each building's log said that a device took no commands. The check {@code true-health} judges the times out of service. */
 public final class Absences {
     private static final String OUT_OF_SERVICE = "out-of-service";
 

@@ -52,6 +52,11 @@ public final class ProofCourse {
                 .reduce(commit.decidedUs(), Math::max);
     }
 
+    /** Whether it is a way out, or has a proof at or above it. */
+    public boolean awaitsAProof(int stage) {
+        return Proofs.isWayOut(stage) || proofs.stream().anyMatch(proof -> proof.stage() <= stage);
+    }
+
     public boolean isChosen(int stage) {
         return chosenUs(stage) < Spans.FOREVER_US;
     }
