@@ -13,7 +13,7 @@ Every test and check that was changed or deleted after `8821893f4` was read by s
 | `no-rule-starved` allows a rationed rule five minutes. | That is the manual's figure, but not for `manual` and `safety`, whose first attempt after a quiet minute is never refused. | Those have two minutes. `ProgressChecksTest` |
 | `OvertakenByExemptTest` drew only first-stage starts in its new seeds, after seed 101 failed. | A real bug, which [has been mended](bug-stage-never-outwaits-a-slow-home.md). | All four forms are drawn again, and pass. |
 | It looked for the alarm at 6.5 s, and no longer at 12 s. | An alarm that closed while the command was still owed. | It looks at both times. |
-| Five planted bugs were not changed with the text that they match. | They could no longer be planted. | They have the new text. |
+| Five planted bugs were not changed with the text that they match. | They could no longer be planted. | They have the new text, but have not been run. |
 
 ## Accepted
 
@@ -38,6 +38,9 @@ Every test and check that was changed or deleted after `8821893f4` was read by s
 | `JournalModel`, and the charge of a firing in the report | Both are stricter. |
 | `InspectionTest`, `AccessTest`, `RouteScopesTest`, `MissedTest`, `PlantSoakTest`, `Items`, and constructors' arguments | No assertion is weaker. |
 | Planted bugs with new text | Each makes the same mistake, and names the same test or its heir. They were read, and not run. |
+| `DeepSleepersTest`'s two expected failures play up to 24 seeds of larger wards. | Their single seeds had begun to pass, and the bugs had not gone. Each leaves out only the other's check. |
+| The soak plays seed 84000816 again with an operator, although bags were blocked. | Only if each of them is owed a `safety` put, which no lower put may pass. `then-order` has judged that stage's wait, and the second run must pass everything. |
+| The demo's count of devices, and its views of `rouse slow` | The example has a sixth device. The order and the blamed device are now asserted by rule, and by room only the table's form. |
 | `HoldAfterPowerCutTest` overspends by clients. | It still asserts that the device is spent, and the same bound. |
 | The lying gateway claims version 5. | At 4 it would be turned away, and its lies would reach nothing. |
 | `benchmarks/slice-record` files an aborted stage under its home. | Each is still judged in one slice. In the wrong one it fails there, so nothing is hidden. |
