@@ -3,6 +3,7 @@ package org.rouse.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.rouse.hardware.MemoryFlash;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.ServiceOrder;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.record.FaultLine;
@@ -141,6 +143,54 @@ class WiredInterlockTest {
         assertThat(alarms()).doesNotContain("waiting");
         assertThat(put("b1/valve", 100)).isEqualTo(Outcome.COMMITTED);
         assertThat(put("b1/pump", 80)).isEqualTo(Outcome.COMMITTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPumpThatRestartsIsNotWrittenAHoldThatWasReleasedMeanwhile(boolean isOutOfService) {
+        site.submit("b1", Urgency.NORMAL, "hold b1/pump (\"percent\", 80)");
+        site.pass(2);
+        pump.answers = false;
+        site.pass(15);
+        takePumpOut(isOutOfService ? 40 : 0);
+        site.submit("b1", Urgency.NORMAL, "release b1/pump (\"percent\") if able");
+        List<Integer> written = new ArrayList<>();
+        pump.afterWrite = () -> written.add(pump.holding(1));
+
+        restart(pump);
+        pump.answers = true;
+        site.pass(60);
+
+        assertThat(written).doesNotContain(80);
+        assertThat(alarms()).isEmpty();
+        assertThat(put("b1/pump", 30)).isEqualTo(Outcome.COMMITTED);
+        assertThat(pump.holding(1)).isEqualTo(30);
+    }
+
+    @Test
+    void aValveThatRestartsIsWrittenAReleasedHoldThatItsPumpNeeds() {
+        site.submit("b1", Urgency.NORMAL, "hold b1/valve (\"percent\", 90); put b1/valve (\"percent\", 0) under holds");
+        site.pass(2);
+        assertThat(put("b1/pump", 80)).isEqualTo(Outcome.COMMITTED);
+        valve.answers = false;
+        site.pass(15);
+        site.submit("b1", Urgency.NORMAL, "release b1/valve (\"percent\") if able");
+
+        restart(valve);
+        valve.answers = true;
+        site.pass(20);
+
+        assertThat(valve.holding(1)).isEqualTo(90);
+        assertThat(alarms()).contains("left-out");
+    }
+
+    private void takePumpOut(int seconds) {
+        ServiceOrder.Builder order = ServiceOrder.newBuilder()
+                .setDevice("b1/pump")
+                .setForMs(seconds * 1000L)
+                .setBy("ann")
+                .setWhy("a new seal");
+        site.ask("b1", ShardRequest.newBuilder().setService(order));
     }
 
     private static void restart(FakeDrive drive) {

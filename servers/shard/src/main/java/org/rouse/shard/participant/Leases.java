@@ -24,6 +24,7 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Leased;
 import org.rouse.shard.state.ActuatorPositions;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.ReleasedHolds;
 
 /**
  * Lets one gateway at a time write to a piece of wired equipment, and logs what it has written. By that, a gateway without its
@@ -202,6 +203,11 @@ public final class Leases implements Cells.Listener {
                 .setAskedUs(request.askedUs)
                 .setLastsMs(LASTS_MS)
                 .addAllWithheld(withheldPoints);
+        request.lost.stream()
+                .map(LostCommand::getPoint)
+                .filter(point -> !withheldPoints.contains(point)
+                        && ReleasedHolds.awaitsARelease(context.state(), device.getName(), point))
+                .forEach(lease::addWithheld);
         device.getPointsList().stream()
                 .map(PointSpec::getName)
                 .filter(point -> context.plan().interlocks().names(device.getName(), point))

@@ -17,20 +17,28 @@ import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /**
- * Keeps a hold whose release was {@linkplain LeftOut left out} from the snapshot of a device that has lost its memory.
+ * Keeps a hold whose release was {@linkplain LeftOut left out} from a device that has lost its commands, and is given them again.
  *
- * <p>The snapshot has the outputs as all that is owed will leave them, or a release would uncover a value that a put has replaced. The
- * deliveries still follow, and move nothing. A snapshot passes no judge, so this is done only if no interlock calls the values unsafe.
+ * <p>An interlock may keep the release back for good, and the device then needs the hold. So this is done only if what is owed leaves
+ * the output at values that meet no line of an interlock.
  */
-final class ReleasedHolds {
+public final class ReleasedHolds {
     private ReleasedHolds() {}
 
-    /** Does nothing if a hold is owed too. No snapshot can carry that, since it has yet to be numbered. */
+    /** Whether wired equipment is to be written nothing at this point until the release has been delivered. */
+    public static boolean awaitsARelease(ShardState state, String name, String point) {
+        List<Op> owed = owedTo(state, name);
+        return Lists.any(state.device(name).output(point).holds(), hold -> isReleased(hold, owed))
+                && !mayBeUnsafe(state, name, point, owed);
+    }
+
+    /**
+     * Takes the owed releases into the snapshot, and the puts with them, or a release would uncover a value that has been replaced. The
+     * deliveries still follow, and move nothing. An owed hold has no number yet, so with one the snapshot stays as it is.
+     */
     static void leaveOutOfSnapshot(ShardState state, String name) {
         DeviceState device = state.device(name);
-        List<Op> owed = LeftOut.owedTo(state, name).stream()
-                .flatMap(part -> part.getOpsList().stream())
-                .toList();
+        List<Op> owed = owedTo(state, name);
         if (!Lists.any(device.holds(), hold -> isReleased(hold, owed))
                 || Lists.any(owed, op -> op.getVerb() == Verb.HOLD || mayBeUnsafe(state, name, Ops.point(op), owed))) {
             return;
@@ -42,6 +50,12 @@ final class ReleasedHolds {
             }
         }
         state.shardBags.touch(name);
+    }
+
+    private static List<Op> owedTo(ShardState state, String name) {
+        return LeftOut.owedTo(state, name).stream()
+                .flatMap(part -> part.getOpsList().stream())
+                .toList();
     }
 
     private static boolean isReleased(Holding hold, List<Op> owed) {
@@ -57,11 +71,12 @@ final class ReleasedHolds {
                 .map(op -> command(op).get(1))
                 .reduce((earlier, later) -> later)
                 .orElse(state.shardBags.pointValue(name, point));
-        List<Value> values = Stream.concat(
-                        Stream.ofNullable(base),
-                        state.device(name).output(point).holds().stream()
-                                .filter(hold -> !isReleased(hold, owed))
-                                .map(hold -> command(hold.getOp()).get(1)))
+        Stream<Op> holds = Stream.concat(
+                state.device(name).output(point).holds().stream()
+                        .filter(hold -> !isReleased(hold, owed))
+                        .map(Holding::getOp),
+                owed.stream().filter(op -> op.getVerb() == Verb.HOLD && Ops.point(op).equals(point)));
+        List<Value> values = Stream.concat(Stream.ofNullable(base), holds.map(hold -> command(hold).get(1)))
                 .map(value -> WrittenValues.of(spec, rating, value))
                 .toList();
         return state.plan.interlocks().on(name).stream()
