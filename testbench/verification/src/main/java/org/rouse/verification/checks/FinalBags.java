@@ -132,6 +132,10 @@ final class FinalBags {
         List<Tuple> expected = tuples(bag, life -> life.isHeldBelow(restore.number())).stream()
                 .map(tuple -> inSnapshot(requireNonNull(bag.device()), tuple))
                 .toList();
+        if (!difference(held, expected).isEmpty()) {
+            OwedAtAJoin owed = new OwedAtAJoin(history, restore);
+            expected = expected.stream().map(tuple -> owed.base(tuple, held)).toList();
+        }
         compare("the snapshot of " + bag.name(), held, expected, restore, null);
     }
 

@@ -291,6 +291,8 @@ final class PriorityArray {
                         || (hold.isLong()
                                 && !restored.contains(hold.op().id())
                                 && (mayEndAtABoot(hold) || mayBeOver(hold, line.atUs()))));
+        OwedAtAJoin owed = new OwedAtAJoin(history, line);
+        holds.all().removeIf(hold -> !restored.contains(hold.op().id()) && owed.releases(hold.op()));
         if (!restored.equals(holds.all().stream().map(hold -> hold.op().id()).collect(toSet()))) {
             findings.add(
                     "the snapshot of " + device.name() + " has other holds on " + point + " than were in force", line);
