@@ -27,6 +27,7 @@ import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine.Target;
+import org.rouse.record.RecordedOp;
 import org.rouse.scenario.Fault.Action;
 
 /** A command that says {@code if able} lets the rest go ahead without its device, and is delivered when that returns. */
@@ -178,11 +179,28 @@ class IfAbleTest {
         assertThat(valuesAfterAReleaseWith("hold")).doesNotContain("(\"open\", 60)");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "; put b1/ward/fan-1 (\"speed\", 30) if able"})
+    void theChecksAcceptASnapshotThatHasCarriedOutARelease(String more, @TempDir Path folder) throws IOException {
+        String rules = """
+                rule on; when; get b1/ward/reader ("badge", 1); do; hold b1/ward/fan-1 ("speed", 60); end
+                rule off; when; get b1/ward/reader ("badge", 2); do; release b1/ward/fan-1 ("speed") as on if able%s; end
+                """.formatted(more);
+
+        Ward ward = new Ward(folder, rules, "1000,b1/ward/reader,badge,1\n6000,b1/ward/reader,badge,2\n", """
+                duration: 60s
+                faults: [{at: 4s, do: wipe, target: device b1/ward/fan-1, for: 25s}]
+                """);
+
+        assertThat(ward.commits("off").get(0).ops()).anyMatch(RecordedOp::isOwed);
+    }
+
     private List<String> valuesAfterAReleaseWith(String verb) {
         site.commit("hold b1/damper (\"open\", 60) as client:ann");
         site.pass(2);
         kill("b1/damper");
-        site.commit("release b1/damper (\"open\") as client:ann if able; " + verb + " b1/damper (\"open\", 30) if able");
+        site.commit(
+                "release b1/damper (\"open\") as client:ann if able; " + verb + " b1/damper (\"open\", 30) if able");
         return valuesAfterAWipe("b1/damper");
     }
 

@@ -62,6 +62,9 @@ final class PointLabels {
     /** The line with its point's name in place of the label's value, or null after a mistake. */
     @Nullable
     Line named(Line written, String heading, String file, int line) {
+        if (written instanceof Line.Proof proof) {
+            return named(proof.read(), heading, file, line) instanceof Line.Seek read ? proof.reading(read) : null;
+        }
         Value value = written instanceof Line.Seek seek
                 ? seek.fields().get(0).condition().only()
                 : RuleCheck.constant(written.expressions().get(0));

@@ -73,6 +73,23 @@ class PointLabelsTest {
                 .containsExactly("RM1_D", "RM2_D");
     }
 
+    @Test
+    void eachSensorOfAProofMayBeNamedByALabel() {
+        Site site = load("""
+                rule cool
+                when
+                  rd h/vav-3 ("T", > 90)
+                do
+                  put h/vav-1 (class = "Damper", 100)
+                  then when rd all h/vav-* (class = "Zone_Temp", < 80) and rd h/vav-3 ("T", < 70) within 5m
+                  put h/vav-1 (class = "Damper", 20)
+                end
+                """);
+
+        assertThat(RuleText.print(site.rules().get(0)))
+                .contains("rd h/vav-1 (\"RM1_T\", < 80)", "rd h/vav-2 (\"RM2_T\", < 80)", "rd h/vav-3 (\"T\", < 70)");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '\'', textBlock = """
             put h/vav-1 (clas = "Damper", 1)                         | has no label column 'clas'

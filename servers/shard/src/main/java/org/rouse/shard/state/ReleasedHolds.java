@@ -75,8 +75,10 @@ public final class ReleasedHolds {
                 state.device(name).output(point).holds().stream()
                         .filter(hold -> !isReleased(hold, owed))
                         .map(Holding::getOp),
-                owed.stream().filter(op -> op.getVerb() == Verb.HOLD && Ops.point(op).equals(point)));
-        List<Value> values = Stream.concat(Stream.ofNullable(base), holds.map(hold -> command(hold).get(1)))
+                owed.stream()
+                        .filter(op -> op.getVerb() == Verb.HOLD && Ops.point(op).equals(point)));
+        List<Value> values = Stream.concat(
+                        Stream.ofNullable(base), holds.map(hold -> command(hold).get(1)))
                 .map(value -> WrittenValues.of(spec, rating, value))
                 .toList();
         return state.plan.interlocks().on(name).stream()

@@ -28,13 +28,13 @@ public final class TypedScenario {
 
     private TypedScenario() {}
 
-    /** Takes a scenario folder or a site folder. */
+    /** Takes a scenario folder, or a site folder, which an earlier release may have put in force. */
     public static Scenario load(Path folder) {
         if (!Files.exists(folder.resolve(SiteFiles.DEVICES))) {
             return ScenarioFolder.load(folder);
         }
         SiteFiles files = SiteFiles.read(folder);
-        Site site = SiteLoader.load(files);
+        Site site = SiteLoader.loadStored(files);
         Map<String, Link> links = site.devices().stream().collect(Collectors.toMap(SiteDevice::name, device -> NEARBY));
         return new Scenario(files, site, Settings.of(1, Duration.ZERO, Duration.ZERO), links, List.of(), List.of());
     }

@@ -29,9 +29,8 @@ final class OwedAtAJoin {
     }
 
     boolean releases(RecordedOp hold) {
-        boolean is = owed.stream().anyMatch(op -> op.verb() == RecordedOp.Verb.RELEASE && ReplayedPlant.shareAPlace(op, hold));
-        if (is) System.err.println("EXCUSED");
-        return is;
+        return owed.stream()
+                .anyMatch(op -> op.verb() == RecordedOp.Verb.RELEASE && ReplayedPlant.shareAPlace(op, hold));
     }
 
     /** The value of an owed put in place of this base value, if the snapshot has that. */
