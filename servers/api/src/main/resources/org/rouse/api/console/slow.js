@@ -19,8 +19,8 @@ export const slow = list({
   key: row => `${row.building} ${row.name}`,
   tools: view => tag('span', {class: 'choices'},
     [...GROUPS].map(([group, label]) => tag('a', {href: view.address({by: group}), 'aria-current': group === by(view)}, `By ${label.toLowerCase()}`))),
-  columns: view => [
-    [GROUPS.get(by(view)), row => searchLink('rules', row.name, row.name)],
+  columns: () => [
+    ['Name', row => searchLink('rules', row.name, row.name)],
     ['Building', row => row.building],
     ['Firings', row => count(row.firings), 'number'],
     ['Mean wait', row => duration(row.mean_ms), 'number'],
