@@ -79,6 +79,21 @@ class LatchUpgradeTest {
     }
 
     @Test
+    void aNewRuleDoesNotBringSupersededEventsBack() {
+        String cook = COOK.formatted("a/reader");
+        LatchedCampus site = new LatchedCampus(5, cook);
+        site.sample("a/reader", 7);
+        supersede(site, cook, "a/reader");
+
+        site.install(cook, cook.replace("cook", "chef").replace("rd a/store ('gate'); ", ""));
+        site.campus.pass(8_000);
+        assertThat(site.campus.outcomes("chef")).isEmpty();
+
+        site.sample("a/reader", 9);
+        assertThat(site.campus.tuples("a/fan")).containsExactly("(\"v\", 9)");
+    }
+
+    @Test
     void aSupersededRequestIsPassedOver() {
         String cook = COOK.formatted("a/tokens");
         LatchedCampus site = new LatchedCampus(5, cook);
