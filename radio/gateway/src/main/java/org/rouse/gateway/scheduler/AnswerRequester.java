@@ -33,6 +33,10 @@ final class AnswerRequester {
     }
 
     private static final long EXPECT_LASTS_US = 50_000;
+
+    /** A tentative prepare that has waited longer than a distant majority takes waits for a stalled log. */
+    private static final long LOGGED_WITHIN_US = 250_000;
+
     private static final int QUICK_TRIES = 3;
     private static final int FEW_DEVICES = 8;
     /** Calls that should have drawn this many answers, and drew none, are not lost but ignored. */
@@ -100,6 +104,7 @@ final class AnswerRequester {
 
     private Effort expected = Effort.getDefaultInstance();
     private long expectedUs = LONG_AGO;
+    private long foretoldUs = LONG_AGO;
     private long setOffUs;
     private long retryUs;
     private long promptedUs = LONG_AGO;
@@ -241,7 +246,7 @@ final class AnswerRequester {
     }
 
     boolean wantsCall(long nowUs) {
-        if (rank == Rank.NONE || notBeforeUs > nowUs || isMetInWindows(nowUs)) {
+        if (rank == Rank.NONE || notBeforeUs > nowUs || isMetInWindows(nowUs) || awaitsStalledLog(nowUs)) {
             return false;
         }
         if (isAskedByCalls(nowUs)) {
@@ -252,6 +257,11 @@ final class AnswerRequester {
         boolean thrifty = rank == Rank.SPARE || isOneOfMany() || usageRate.isHot(nowUs) || onlyConfirmsReleases();
         return useful > (thrifty ? 0.45 : contact.knobs().of(TuningParameter.CALL_IF) * haste(nowUs))
                 && !(thrifty && missingAnswer.awaitsAnswer());
+    }
+
+    /** No frame could follow a call, so calls would keep the device awake for as long as the log takes. */
+    private boolean awaitsStalledLog(long nowUs) {
+        return !hasItems && nowUs - Math.max(foretoldUs, expectedUs) > LOGGED_WITHIN_US;
     }
 
     /** Whether a call alone draws the answer that is wanted. Otherwise a frame must follow while the device listens. */
@@ -515,6 +525,7 @@ final class AnswerRequester {
                 expectedUs = part.sinceUs() >= expectedUs ? LONG_AGO : expectedUs;
                 callServes &= partsAsked > 0 || part.mayBeCovered();
                 hasItems |= !part.isTentative();
+                foretoldUs = Math.max(foretoldUs, part.knownUs());
                 ofCrowd |= part.isOfCrowd();
                 refreshes |= part.isRefresh();
                 want(part.effort(), part.isRefresh() ? LONG_AGO : Math.min(part.sinceUs(), setOffUs), nowUs);
