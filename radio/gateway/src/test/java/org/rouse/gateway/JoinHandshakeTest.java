@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.rouse.gateway.TestCell.Installed;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordLine;
@@ -116,6 +118,39 @@ class JoinHandshakeTest {
         small.clock.advance(3 * SECOND);
 
         assertThat(device.incarnation).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Protocol.class)
+    void lateFramesOfAnEarlierLifeDoNotHideADeviceThatHearsNoCalls(Protocol protocol) {
+        Installed fan = TestCell.device("a0", Point.Role.ACTUATOR, new Link(1, 0), false, Duration.ofSeconds(1));
+        TestCell small = new TestCell(protocol, 1, Settings.Radio.DEFAULT, List.of(fan));
+        ToyShard.Device device = small.shard.device("a0");
+        small.startGateway("backup");
+        small.unheard.add(HardwareId.of("a0"));
+        small.fault("a0", Action.KILL, true);
+        small.fault("a0", Action.KILL, false);
+        small.clock.advance(3 * SECOND);
+        List<Runnable> late = List.copyOf(small.withheld);
+        assertThat(late).isNotEmpty();
+
+        small.fault("a0", Action.WIPE, true);
+        small.fault("a0", Action.WIPE, false);
+        small.unheard.clear();
+        small.runUntil(() -> device.incarnation == 2 && device.logged > 0, 30 * SECOND);
+        small.clock.advance(10 * SECOND);
+        small.shard.front.passCellTo("backup");
+        small.clock.advance(3 * SECOND);
+        late.forEach(Runnable::run);
+        small.clock.advance(3 * SECOND);
+        device.reachableMs.clear();
+
+        for (int second = 0; second < 15; second++) {
+            small.shard.probe("a0");
+            small.clock.advance(SECOND);
+        }
+
+        assertThat(device.reachableMs).isNotEmpty();
     }
 
     @Test

@@ -118,7 +118,8 @@ public final class Air {
     private int markFor(OutgoingFrame frame, Peer peer) {
         return frame.blank.contains(peer)
                 ? DeviceLife.UNMARKED
-                : peer.mark.next(link, peer.hardwareId(), peer.retryBackoff().isSilent(), peer.parts().length > 0);
+                : peer.mark.next(
+                        link, peer.hardwareId(), peer.mayBeInAnotherLife(loop.nowUs()), peer.parts().length > 0);
     }
 
     private void hand(Frame frame, List<Long> hardwareIds, int hops, int tries, Sent sent) {

@@ -345,6 +345,11 @@ public final class Peer {
         }
     }
 
+    /** A frame of an earlier life may have come late, and a search for a device's windows never shows it silent. */
+    boolean mayBeInAnotherLife(long nowUs) {
+        return retryBackoff.isSilent() || (staleIncarnation != 0 && isProbed(nowUs));
+    }
+
     int radioVersion() {
         return spoken.next(retryBackoff.isSilent());
     }
