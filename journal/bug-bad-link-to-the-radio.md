@@ -5,7 +5,7 @@
 | seed | the link between the cell's gateway and its radio | its backup | what was late |
 |---|---|---|---|
 | 311011538 | 60 ms slower | lost a tenth | a lock, 35 s |
-| 311011788 | lagged by 1 s, but to the coordinators | 300 ms slower | a command, 14 s |
+| 311011788 | sound, but the gateway lagged 1 s behind the coordinators | a radio link 300 ms slower | a command, 14 s |
 | 311011456, 311011684 | lost 60% each way | frozen for 1.5 s in each 2 | commands, up to 20 s |
 
 In each the backup was ill too, so a change of gateway could not help. In 311011788 it was not traced which of the two served the cell.
