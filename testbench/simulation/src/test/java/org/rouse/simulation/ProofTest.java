@@ -95,6 +95,21 @@ class ProofTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"SAFETY, false", "SAFETY, true", "NORMAL, false", "NORMAL, true"})
+    void aProofDoesNotWaitAmongTheReportsOfAnOverloadedLeader(Urgency urgency, boolean comesFirst) {
+        site.campus.withholdReports(true);
+        if (comesFirst) {
+            flow(9);
+            site.pass(2);
+        }
+        begin(urgency, PURGE.replace("30s", "10s"));
+        flow(9);
+        site.pass(30);
+
+        assertProven();
+    }
+
+    @ParameterizedTest
     @EnumSource(names = {"KILL", "FAULT", "OVERRIDE"})
     void theLastReadingOfAFailedSensorProvesNothing(Action fault) {
         flow(9);

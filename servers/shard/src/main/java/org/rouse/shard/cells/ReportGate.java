@@ -11,10 +11,11 @@ import org.rouse.messages.proto.GatewayItem;
 import org.rouse.shard.leading.Intake;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.ProofWaits;
 
 /**
  * Keeps the reports of one session until the leader's {@link Intake} has time for them. Until then they are not logged, and no rule sees them, so
- * they cost next to nothing. All else passes at once: votes, outcomes, faults, and whatever feeds a {@code safety} rule or an alarm.
+ * they cost next to nothing. All else passes at once: votes, outcomes, faults, and whatever feeds a {@code safety} rule, an alarm or an awaited proof.
  *
  * <pre>
  * waiting --its turn, any other word of its device, too long a wait--> read      waiting --the session ends--> told again in the next
@@ -63,7 +64,7 @@ final class ReportGate {
         }
     }
 
-    /** Deals with what has waited too long. It is done as a batch comes, so that one answer serves both. */
+    /** Deals with what can wait no longer. It is done as a batch comes, so that one answer serves both. */
     void look() {
         long nowUs = context.steadyUs();
         if (waiting.isEmpty() || nowUs - lookedUs < LOOK_EVERY_US) {
@@ -71,6 +72,10 @@ final class ReportGate {
         }
         lookedUs = nowUs;
         for (WaitingReport report : List.copyOf(waiting.values())) {
+            if (isAwaited(report.device)) {
+                read(report);
+                continue;
+            }
             report.takeOffers(OFFER_WAITS_US, nowUs).forEach(offer -> reader.accept(report.device, offer));
             if (!report.isOverdue
                     && nowUs - report.sinceUs >= LONGEST_WAIT_OF_OLD_US
@@ -88,11 +93,16 @@ final class ReportGate {
 
     /** A repeat of what the log has starts nothing. */
     private boolean hasToWait(DeviceSpec device, GatewayItem item) {
-        if (lanes.get().neverWaits(device) || context.intake().takesAReport()) {
+        if (lanes.get().neverWaits(device) || context.intake().takesAReport() || isAwaited(device)) {
             return false;
         }
         DeviceState state = context.state().device(device.getName());
         return item.getIncarnation() != state.incarnation() || item.getSample().getNumber() > state.loggedSample();
+    }
+
+    /** A proof's time runs meanwhile, and its sensor is not asked until the log has a reading that fits. */
+    private boolean isAwaited(DeviceSpec device) {
+        return ProofWaits.isAskedOf(context.state(), device.getName());
     }
 
     /** A vote counts only once the log has the samples before it, and the shard takes any other word for a sign that it has them all. */

@@ -40,6 +40,11 @@ public final class ProofWaits {
         return parts.stream().filter(part -> stageOf(part) == first).toList();
     }
 
+    /** Whether some commit has yet to get a proof from this device. */
+    public static boolean isAskedOf(ShardState state, String device) {
+        return Lists.any(state.staged.on(device), part -> part.getProofsCount() > 0);
+    }
+
     /** The last moment, on the steady clock, at which the stage of such a part may be decided. */
     public static long dueUs(StagedPart awaited) {
         return awaited.getSinceSteadyUs() + awaited.getProofs(0).getLastsMs() * 1000;
