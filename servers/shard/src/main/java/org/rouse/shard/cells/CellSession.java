@@ -401,6 +401,10 @@ final class CellSession {
         sendNews(wire);
     }
 
+    void hurryReport(DeviceSpec device) {
+        linkOf(device).gate.hurry(device);
+    }
+
     private void read(DeviceSpec device, GatewayItem item) {
         requireNonNull(reader).heard(device, item);
     }

@@ -194,6 +194,14 @@ public final class Cells {
         }
     }
 
+    /** Has the device's report read next, if one waits for the leader's time. */
+    public void hurryReport(DeviceSpec device) {
+        CellSession cell = cells.get(device.getCell());
+        if (cell != null) {
+            cell.hurryReport(device);
+        }
+    }
+
     /** The cell's gateway gets a new roster when it is next heard. */
     public void reopen(String name) {
         CellSession cell = cells.get(name);

@@ -86,6 +86,18 @@ final class ReportGate {
         }
     }
 
+    /** Has the device's report read next, if one waits. */
+    void hurry(DeviceSpec device) {
+        WaitingReport report = waiting.get(device.getAddress());
+        if (report != null) {
+            context.agenda().soon(() -> {
+                if (report.equals(waiting.get(device.getAddress()))) {
+                    readInTurn(report);
+                }
+            });
+        }
+    }
+
     void close() {
         waiting.values().forEach(report -> report.moveTo(null));
         waiting.clear();

@@ -74,6 +74,18 @@ final class Reachability {
         context.wakeups().signal(device.getName());
     }
 
+    /** A request that finds no match asks no device, and could end before the reports that wait are read. A rule is woken by them. */
+    void catchUp(Branch unmet) {
+        if (unmet.kind == WorkKind.REQUEST) {
+            for (String bag : unmet.unboundBags()) {
+                DeviceSpec device = context.plan().devices().get(bag);
+                if (device != null) {
+                    cells.hurryReport(device);
+                }
+            }
+        }
+    }
+
     /** Seeks those of the devices that could not vote now, and says why the branch must wait; or null. */
     @Nullable
     Progress seek(Branch branch, List<DeviceSpec> devices) {
