@@ -7,6 +7,7 @@ import static org.rouse.rules.Priority.SAFETY;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,11 +180,14 @@ class HeldStagesTest {
                 "kill, target: device a/fan"
             })
     void aFaultWhileAStageIsHeldKeepsItsOrder(String fault) {
-        for (int afterMs : List.of(0, 3, 6, 10, 15, 25, 60)) {
-            Played played = lab(DAMPERS)
-                    .fault("when: decided press, after: " + afterMs + "ms, do: " + fault + ", for: 2s")
-                    .play(30);
+        long decidedUs = decidedUs(lab(DAMPERS).play(30));
+        Stream<String> later = Stream.of(3, 6, 10, 15, 25, 60).map(ms -> "at: " + (decidedUs / 1000 + ms) + "ms");
+        for (String moment :
+                Stream.concat(Stream.of("when: decided press"), later).toList()) {
+            Played played =
+                    lab(DAMPERS).fault(moment + ", do: " + fault + ", for: 2s").play(30);
 
+            assertThat(decidedUs(played)).isEqualTo(decidedUs);
             assertThat(first(played, "a/right", Event.ACT)).isGreaterThan(first(played, "a/fan", Event.ACT));
             assertThat(played.moves("a/right")).containsExactly(1L);
         }
@@ -200,6 +204,10 @@ class HeldStagesTest {
                 .inItsOwnCell("a/gw-2")
                 .rules("rule press; when; get a/button (\"v\", _); do; put a/fan (\"v\", 1); then; " + later + "; end")
                 .sample(3_000, "a/button", 1, "");
+    }
+
+    private static long decidedUs(Played played) {
+        return played.commits("press").get(0).decidedUs();
     }
 
     private static long first(Played played, String device, Event event) {
