@@ -41,6 +41,7 @@ Every test and check that was changed or deleted after `8821893f4` was read by s
 | `DeepSleepersTest`'s two expected failures play up to 24 seeds of larger wards. | Their single seeds had begun to pass, and the bugs had not gone. Each leaves out only the other's check. |
 | The soak plays seed 84000816 again with an operator, although bags were blocked. | Only if each of them is owed a `safety` put, which no lower put may pass. `then-order` has judged that stage's wait, and the second run must pass everything. |
 | The demo's count of devices, and its views of `rouse slow` | The example has a sixth device. The order and the blamed device are now asserted by rule, and by room only the table's form. |
+| `priority-array` and the final bags let a snapshot carry out an owed release. | Only for a left-out release of that very hold, and for puts that are owed beside one. |
 | `HoldAfterPowerCutTest` overspends by clients. | It still asserts that the device is spent, and the same bound. |
 | The lying gateway claims version 5. | At 4 it would be turned away, and its lies would reach nothing. |
 | `benchmarks/slice-record` files an aborted stage under its home. | Each is still judged in one slice. In the wrong one it fails there, so nothing is hidden. |

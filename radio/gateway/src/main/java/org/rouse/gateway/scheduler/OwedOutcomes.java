@@ -74,6 +74,7 @@ final class OwedOutcomes {
     long firstToldUs = LONG_AGO;
 
     private final Contact contact;
+    private final HurryRation hurryRation = new HurryRation();
     private final Peer peer;
 
     /** Whether the parts may differ from what the last {@link #survey} found. */
@@ -102,7 +103,7 @@ final class OwedOutcomes {
                 if (!Contact.isWide(part.effort())) {
                     part.setOfCrowd(false);
                 }
-                told.hurried = PromptAck.isWanted(contact, part);
+                told.hurried = PromptAck.isWanted(contact, part) && hurryRation.admits(contact, part, nowUs);
                 if (part.moves() && part.isOfCrowd() && !contact.briefer.isInCrowd()) {
                     // They have no group, and blind calls by name would take far longer than their acknowledgements.
                     told.blind = false;
