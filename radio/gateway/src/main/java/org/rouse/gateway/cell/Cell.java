@@ -191,6 +191,10 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
             tellWhatIsLearnt(peer);
         }
         if (roster.getEpoch() > 0 && roster.getEpoch() >= highestEpoch) {
+            if (roster.getEpoch() != epoch) {
+                // Another gateway may have heard, since, a device that was silent for this one.
+                peers.forEach(peer -> peer.retryBackoff().end());
+            }
             epoch = roster.getEpoch();
             firstEpoch = firstEpoch == 0 ? epoch : firstEpoch;
             highestEpoch = epoch;
