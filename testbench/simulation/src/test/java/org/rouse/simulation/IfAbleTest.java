@@ -28,7 +28,10 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.record.RecordedOp;
+import org.rouse.replication.LogSizes;
 import org.rouse.scenario.Fault.Action;
+import org.rouse.scenario.Stimulus;
+import org.rouse.tuples.Value;
 
 /** A command that says {@code if able} lets the rest go ahead without its device, and is delivered when that returns. */
 class IfAbleTest {
@@ -86,6 +89,32 @@ class IfAbleTest {
         shop.campus.fault(target, name, Action.KILL, false);
         shop.pass(60);
         assertThat(shop.moves()).containsOnlyOnce("b2/valve 1");
+    }
+
+    @Test
+    void aDeviceThatReturnedUnderTheBackupGatewayIsNotLeftOutByTheFirst(@TempDir Path folder) throws IOException {
+        Workshop shop = new Workshop(folder, LogSizes.DEFAULT, "b2/gw");
+        shop.apply(shop.edited("put b1/purges (1)", "put b1/fan (\"speed\", 80) if able; put b1/lamp (\"on\", 1)"));
+        shop.campus.fault(Target.DEVICE, "b1/fan", Action.JAM, true);
+        shop.sample("b1/co2", "ppm", 1500);
+        shop.pass(10);
+        shop.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, true);
+        shop.pass(10);
+        shop.campus.fault(Target.DEVICE, "b1/fan", Action.JAM, false);
+        shop.sample("b1/co2", "ppm", 400);
+        shop.pass(20);
+        shop.campus.fault(Target.GATEWAY, "b1/gw", Action.ISOLATE, false);
+        shop.campus.fault(Target.GATEWAY, "b2/gw", Action.KILL, true);
+        shop.pass(10);
+
+        shop.campus.fault(Target.DEVICE, "b1/fan", Action.JAM, true);
+        shop.campus.cell("b1/gw").devices().stimulate(new Stimulus(1, 0, "b1/co2", "ppm", Value.of(1500), List.of()));
+        shop.clock.advance(500_000);
+        assertThat(shop.moves()).as("while a few frames are lost").containsOnlyOnce("b1/lamp 1");
+        shop.campus.fault(Target.DEVICE, "b1/fan", Action.JAM, false);
+        shop.pass(2);
+
+        assertThat(shop.moves()).filteredOn("b1/lamp 1"::equals).hasSize(2);
     }
 
     @ParameterizedTest
@@ -251,6 +280,24 @@ class IfAbleTest {
         revive("b1/damper");
 
         assertThat(site.moves("b1/damper")).endsWith("(\"open\", 2)").hasSize(wasDelivered ? 2 : 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " if able"})
+    void aSafetyPutThatIsLeftOutEndsALowerHoldThatWaitsAfterThen(String able) {
+        String lines = "put b1/fan (\"speed\", 1); put b1/lamp (\"on\", 1); then; hold b1/damper (\"open\", 9)" + able;
+        site.commitBehindTheBackOf("b1/fan", Action.JAM, "b1/lamp", "k", lines);
+        site.device("b1/damper", Action.FAULT, true);
+        site.pass(5);
+        Decision safety = commit(SAFETY, "put b1/damper (\"open\", 2) if able");
+
+        revive("b1/fan");
+        commit(NORMAL, "resets " + Protos.text(safety.getTxn()) + "; put b1/damper (\"open\", 5) if able");
+        site.device("b1/damper", Action.FAULT, false);
+        site.pass(60);
+
+        assertThat(site.moves("b1/damper")).containsExactly("(\"open\", 5)");
+        assertThat(site.parts("k")).contains("b1/damper SUPERSEDED");
     }
 
     @Test

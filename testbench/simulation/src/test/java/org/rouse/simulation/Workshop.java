@@ -76,8 +76,13 @@ final class Workshop {
     }
 
     Workshop(Path folder, LogSizes logSizes) throws IOException {
+        this(folder, logSizes, "");
+    }
+
+    /** {@code backup} is that of b1/gw, or empty. */
+    Workshop(Path folder, LogSizes logSizes, String backup) throws IOException {
         Files.createDirectories(folder.resolve("site/rules"));
-        Files.writeString(folder.resolve("site/gateways.csv"), "gateway,backup\nb1/gw,\nb2/gw,\n");
+        Files.writeString(folder.resolve("site/gateways.csv"), "gateway,backup\nb1/gw," + backup + "\nb2/gw,\n");
         Files.writeString(folder.resolve("site/devices.csv"), """
                 device,gateway,wake_period_s,on_demand
                 b1/co2,b1/gw,5,yes

@@ -121,6 +121,7 @@ public final class LeftOut {
                 state.staged.written(op, left, txn, follows);
                 if (urgency == Urgency.SAFETY) {
                     afterSafetyCommand(state, op, former.getSafetyRule(), txn, follows);
+                    endsOfWaitingHolds(state, op).forEach(release -> state.staged.written(release, left, txn, follows));
                 }
             }
             state.unapplied.leftOut(former.getStage().getTxn(), StagedParts.nameInCommit(former));
@@ -154,6 +155,25 @@ public final class LeftOut {
                                             && part.getSafetyRule().equals(rule)),
                     txn);
         }
+    }
+
+    /** A left-out {@code safety} put has no releases until it is delivered. The lower holds that wait after {@code then} must end now. */
+    private static List<Op> endsOfWaitingHolds(ShardState state, Op command) {
+        return state.staged.on(command.getBag()).stream()
+                .filter(part -> command.getVerb() == Verb.PUT && !is(part))
+                .flatMap(part -> part.getOpsList().stream())
+                .filter(op -> op.getVerb() == Verb.HOLD
+                        && op.getPriority() != Urgency.SAFETY
+                        && Ops.point(op).equals(Ops.point(command)))
+                .map(hold -> {
+                    Op.Builder release = command.toBuilder()
+                            .setVerb(Verb.RELEASE)
+                            .setPriority(hold.getPriority())
+                            .setOwner(hold.getOwner());
+                    release.getEntryBuilder().getTupleBuilder().removeFields(1);
+                    return release.build();
+                })
+                .toList();
     }
 
     private static boolean isSameValue(Op one, Op other) {
