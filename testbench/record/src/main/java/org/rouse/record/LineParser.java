@@ -65,12 +65,17 @@ final class LineParser {
                         name(line, "device"),
                         name(line, "state"),
                         line.path("leave_out").asBoolean());
-            case SERVICE_ASKED ->
-                new RecordLine.ServiceAsked(
+            case ORDER ->
+                new RecordLine.Order(
+                        time(line, "sent"),
                         time(line, "t"),
+                        line.path("accepted").asBoolean(),
                         name(line, "device"),
                         time(line, "for"),
                         line.path("leave_out").asBoolean());
+            case OPEN_ALARMS ->
+                new RecordLine.OpenAlarms(
+                        time(line, "asked"), time(line, "t"), name(line, "building"), texts(line, "alarms"));
             case WITHHELD -> new RecordLine.Withheld(name(line, "txn"), name(line, "device"));
             case PROPOSED -> new RecordLine.Proposed(time(line, "t"), name(line, "txn"));
             case LAST_HEARD -> new RecordLine.LastHeard(time(line, "t"), name(line, "txn"), name(line, "device"));
@@ -162,12 +167,16 @@ final class LineParser {
     }
 
     private static Attempt.Doubt doubt(JsonNode line) {
-        List<String> unheard = new ArrayList<>(0);
-        line.path("unheard").forEach(name -> unheard.add(name.asText()));
         return Attempt.Doubt.of(
                 line.path("may_be_repeat").asBoolean(),
                 line.path("may_have_missed").asBoolean(),
-                unheard);
+                texts(line, "unheard"));
+    }
+
+    private static List<String> texts(JsonNode line, String field) {
+        List<String> texts = new ArrayList<>(0);
+        line.path(field).forEach(text -> texts.add(text.asText()));
+        return texts;
     }
 
     private ClientAnswer answer(JsonNode line) {

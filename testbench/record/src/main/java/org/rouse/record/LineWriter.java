@@ -59,7 +59,8 @@ public final class LineWriter implements Closeable {
             case ACKNOWLEDGED -> acknowledged((RecordLine.Acknowledged) line);
             case ADDED_RULES -> json.writeStringField("text", ((RecordLine.AddedRules) line).text());
             case HEALTH -> health((RecordLine.Health) line);
-            case SERVICE_ASKED -> serviceAsked((RecordLine.ServiceAsked) line);
+            case ORDER -> order((RecordLine.Order) line);
+            case OPEN_ALARMS -> openAlarms((RecordLine.OpenAlarms) line);
             case WITHHELD -> withheld((RecordLine.Withheld) line);
             case STALE_VOTE -> staleVote((RecordLine.StaleVote) line);
             case PROPOSED -> proposed((RecordLine.Proposed) line);
@@ -175,11 +176,7 @@ public final class LineWriter implements Closeable {
             json.writeStringField("detail", "it may have missed a match");
         }
         if (!doubt.unheard().isEmpty()) {
-            json.writeArrayFieldStart("unheard");
-            for (String name : doubt.unheard()) {
-                json.writeString(name);
-            }
-            json.writeEndArray();
+            texts("unheard", doubt.unheard());
         }
     }
 
@@ -246,11 +243,28 @@ public final class LineWriter implements Closeable {
         json.writeBooleanField("leave_out", line.leaveOut());
     }
 
-    private void serviceAsked(RecordLine.ServiceAsked line) throws IOException {
+    private void order(RecordLine.Order line) throws IOException {
+        time("sent", line.sentUs());
         time("t", line.atUs());
+        json.writeBooleanField("accepted", line.accepted());
         json.writeStringField("device", line.device());
         time("for", line.forUs());
         json.writeBooleanField("leave_out", line.leaveOut());
+    }
+
+    private void openAlarms(RecordLine.OpenAlarms line) throws IOException {
+        time("asked", line.askedUs());
+        time("t", line.atUs());
+        json.writeStringField("building", line.building());
+        texts("alarms", line.alarms());
+    }
+
+    private void texts(String field, Iterable<String> texts) throws IOException {
+        json.writeArrayFieldStart(field);
+        for (String text : texts) {
+            json.writeString(text);
+        }
+        json.writeEndArray();
     }
 
     private void withheld(RecordLine.Withheld line) throws IOException {

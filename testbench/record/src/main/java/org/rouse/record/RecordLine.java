@@ -23,7 +23,8 @@ public sealed interface RecordLine
                 RecordLine.StaleVote,
                 RecordLine.Withheld,
                 RecordLine.Health,
-                RecordLine.ServiceAsked,
+                RecordLine.Order,
+                RecordLine.OpenAlarms,
                 RecordLine.AddedRules,
                 RecordLine.Proposed,
                 RecordLine.LastHeard,
@@ -76,8 +77,15 @@ public sealed interface RecordLine
      */
     record Health(long atUs, String device, String state, boolean leaveOut) implements RecordLine {}
 
-    /** An operator has asked for a device to be out of service for so long, or with zero to be back. The order may have failed. */
-    record ServiceAsked(long atUs, String device, long forUs, boolean leaveOut) implements RecordLine {}
+    /**
+     * Only in simulation: an operator's order to take a device out of service, or with no time to put it back. It has a line as it is
+     * sent, and another if it is accepted.
+     */
+    record Order(long sentUs, long atUs, boolean accepted, String device, long forUs, boolean leaveOut)
+            implements RecordLine {}
+
+    /** Only in simulation: the alarms that a building's status showed between two times, each as its kind, a space and its subject. */
+    record OpenAlarms(long askedUs, long atUs, String building, List<String> alarms) implements RecordLine {}
 
     /** Rules that an edit put beside the scenario's own for a time. */
     record AddedRules(String text) implements RecordLine {}

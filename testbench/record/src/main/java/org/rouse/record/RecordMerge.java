@@ -93,9 +93,10 @@ public final class RecordMerge {
         readable.forEach((sample, atUs) -> extras.add(new ShownSample(atUs + shiftUs, sample.device(), sample.id())));
         extras.addAll(sorted(RecordLine.WakeCalls.class, RecordLine.WakeCalls::atUs));
         extras.addAll(sorted(RecordLine.Proposed.class, RecordLine.Proposed::atUs));
-        extras.addAll(sorted(RecordLine.ServiceAsked.class, RecordLine.ServiceAsked::atUs));
         extras.addAll(sorted(RecordLine.LastHeard.class, RecordLine.LastHeard::atUs));
         extras.addAll(sorted(RecordLine.Silence.class, RecordLine.Silence::fromUs));
+        extras.addAll(sorted(RecordLine.Order.class, RecordLine.Order::atUs));
+        extras.addAll(sorted(RecordLine.OpenAlarms.class, RecordLine.OpenAlarms::atUs));
         others.stream().filter(RecordLine.ColdStart.class::isInstance).forEach(extras::add);
         extras.addAll(sorted(NodeUsage.class, NodeUsage::fromUs));
         timerLags.forEach((lateUs, count) -> extras.add(new RecordLine.TimerLag(lateUs, count)));
@@ -225,14 +226,18 @@ public final class RecordMerge {
         if (line instanceof RecordLine.Proposed proposed) {
             return new RecordLine.Proposed(proposed.atUs() + us, proposed.txn());
         }
-        if (line instanceof RecordLine.ServiceAsked order) {
-            return new RecordLine.ServiceAsked(order.atUs() + us, order.device(), order.forUs(), order.leaveOut());
-        }
         if (line instanceof RecordLine.LastHeard heard) {
             return new RecordLine.LastHeard(heard.atUs() + us, heard.txn(), heard.device());
         }
         if (line instanceof RecordLine.Silence silence) {
             return new RecordLine.Silence(silence.fromUs() + us, silence.untilUs() + us, silence.device());
+        }
+        if (line instanceof RecordLine.Order o) {
+            return new RecordLine.Order(
+                    o.sentUs() + us, o.atUs() + us, o.accepted(), o.device(), o.forUs(), o.leaveOut());
+        }
+        if (line instanceof RecordLine.OpenAlarms open) {
+            return new RecordLine.OpenAlarms(open.askedUs() + us, open.atUs() + us, open.building(), open.alarms());
         }
         if (line instanceof NodeUsage u) {
             return new NodeUsage(u.fromUs() + us, u.toUs() + us, u.role(), u.counter(), u.amount());

@@ -34,7 +34,6 @@ import org.rouse.hardware.LockObserver;
 import org.rouse.hardware.MemoryFlash;
 import org.rouse.hardware.SimulatedCell;
 import org.rouse.messages.proto.Decision;
-import org.rouse.messages.proto.ServiceOrder;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.ShardStatus;
@@ -272,12 +271,7 @@ public final class SimulatedCampus implements Cluster {
 
     /** Asks a building's leader through some coordinator. The answer may never come. */
     public CompletableFuture<ShardReply> request(String building, ShardRequest request) {
-        if (request.hasService()) {
-            ServiceOrder order = request.getService();
-            recorder.write(new RecordLine.ServiceAsked(
-                    clock.wallUs(), order.getDevice(), order.getForMs() * 1000, order.getLeaveOut()));
-        }
-        return client.request(building, request);
+        return RecordedRequests.note(recorder, clock::wallUs, building, request, client.request(building, request));
     }
 
     /** Empty while it is down or paused. */

@@ -28,7 +28,7 @@ class AbsenceChecksTest {
         "500, 10000, true, false, stayed out of service"
     })
     void aTimeOutOfServiceRestsOnAnOrder(int askedMs, int forMs, boolean leaveOut, boolean isLegal, String words) {
-        story.line(new RecordLine.ServiceAsked(Story.us(askedMs), FAN, Story.us(forMs), leaveOut))
+        story.line(new RecordLine.Order(Story.us(askedMs), Story.us(askedMs), false, FAN, Story.us(forMs), leaveOut))
                 .line(new RecordLine.Health(Story.us(1_000), FAN, "out-of-service", true))
                 .line(new RecordLine.Health(Story.us(31_000), FAN, "ok", false));
 

@@ -100,6 +100,32 @@ final class PlantStory {
         return commit(null, null, decidedMs - 30, decidedMs, ops, new Attempt.Stage(origin.txn(), stage));
     }
 
+    /** A client's commit that leaves out its first stage's commands to this device. */
+    Attempt leavesOut(double decidedMs, String device, String health, String lines) {
+        return leavesOut(decidedMs, Priority.NORMAL, device, health, lines);
+    }
+
+    Attempt leavesOut(double decidedMs, Priority priority, String device, String health, String lines) {
+        String key = "k" + nextId;
+        story.request(decidedMs - 30, key, priority, lines.replace('\'', '"'));
+        List<RecordedOp> ops = ops(List.of(), RuleText.parseLines(lines.replace('\'', '"')), priority).stream()
+                .map(op -> op.bag().equals(device)
+                        ? new RecordedOp(
+                                op.verb(),
+                                device,
+                                op.tuple(),
+                                op.id(),
+                                null,
+                                0,
+                                op.claim(),
+                                RecordedOp.OWED,
+                                true,
+                                health)
+                        : op)
+                .toList();
+        return commit(null, key, decidedMs - 30, decidedMs, ops, null);
+    }
+
     void aborts(double ms, @Nullable String rule, Attempt.@Nullable Stage follows, String reason, String bag) {
         story.line(new Attempt(
                 Attempt.id("a", 1, nextId++),
@@ -146,7 +172,8 @@ final class PlantStory {
                                 priority.name().toLowerCase(Locale.ROOT),
                                 requireNonNull(put.owner()),
                                 Times.micros(put.lasts()));
-                ops.add(new RecordedOp(verb, put.bag(), tuple, nextId++, null, 0, claim, put.stage()));
+                ops.add(new RecordedOp(
+                        verb, put.bag(), tuple, nextId++, null, 0, claim, put.stage(), put.ifAble(), null));
             } else if (line instanceof Line.Proof proof) {
                 String pattern =
                         RuleText.print(List.<Line>of(proof.read())).strip().split(" ", 3)[2];
@@ -165,6 +192,7 @@ final class PlantStory {
             Attempt.@Nullable Stage follows) {
         String txn = Attempt.id("a", 1, nextId++);
         for (String device : unnumbered.stream()
+                .filter(op -> !op.isOwed())
                 .map(RecordedOp::bag)
                 .filter(OUTPUTS::contains)
                 .distinct()
@@ -180,9 +208,11 @@ final class PlantStory {
                         op.tuple(),
                         op.id(),
                         op.pattern(),
-                        numbers.getOrDefault(op.bag(), 0L),
+                        op.isOwed() ? 0 : numbers.getOrDefault(op.bag(), 0L),
                         op.claim(),
-                        op.stage()))
+                        op.stage(),
+                        op.ifAble(),
+                        op.leftOut()))
                 .toList();
         ops.stream()
                 .filter(op -> op.number() > 0 && op.stage() == 0)

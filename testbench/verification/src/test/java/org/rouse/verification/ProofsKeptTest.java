@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.record.Attempt;
+import org.rouse.record.DeviceLine;
 import org.rouse.rules.Proofs;
 import org.rouse.verification.checks.Check;
 
@@ -16,6 +17,12 @@ class ProofsKeptTest {
             1_000,
             NORMAL,
             "put a/fan ('v', 80); then when rd a/s ('v', > 0) within 10s; put a/damper ('v', 100); else; put a/valve ('v', 1)");
+
+    ProofsKeptTest() {
+        plant.story
+                .line(DeviceLine.unlock(Story.us(1_010), "a/damper", 1))
+                .line(DeviceLine.unlock(Story.us(1_010), "a/valve", 1));
+    }
 
     @ParameterizedTest
     @CsvSource({"10900, a/s, true, ''", "11100, a/s, false, after the time", "5000, a/t, false, without reading"})

@@ -18,6 +18,7 @@ final class PlantSite {
     static final List<String> GATEWAYS = List.of("a/gw", "b/gw");
     static final List<String> OUTPUTS = List.of("a/fan", "a/damper", "a/pump", "b/fan", "b/damper", "b/pump");
     static final List<String> SENSORS = List.of("a/s-1", "a/s-2", "b/s-1");
+    static final String RULES = "rules/plant.rules";
     static final String BUTTON = "a/button";
 
     /** An output that only first stages command. It is often out of reach, so that much can happen before the next stage. */
@@ -46,7 +47,7 @@ final class PlantSite {
                 devices.toString(),
                 SiteFiles.POINTS,
                 points.toString(),
-                "rules/plant.rules",
+                RULES,
                 rules));
     }
 

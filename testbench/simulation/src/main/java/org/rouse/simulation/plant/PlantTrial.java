@@ -56,6 +56,7 @@ public final class PlantTrial {
         return Simulation.runOnUsedFlash(scenario, campus -> {
             operator.begin(campus);
             absent.begin(campus);
+            PlantEdits.begin(campus, scenario.settings().seed(), scenario.siteFiles());
             SickNodes.begin(
                     campus, scenario.settings().seed(), PlantSite.GATEWAYS, List.of(1, 2, 3), PlantTraffic.SPAN_MS);
             for (long atUs = roundUs; atUs < 2_000L * PlantTraffic.SPAN_MS; atUs += roundUs) {

@@ -42,6 +42,8 @@ public enum Check {
     WHOLE_STAGES(WholeStages::check),
     PROOFS(ProofsKept::check),
     LEFT_OUT(LeftOutKept::check),
+    TRUE_ABSENCE(TrueAbsence::check),
+    OUT_OF_SERVICE(OutOfService::check),
     PRIORITY_ARRAY(PriorityArray::check),
     WHOLE_IN_THE_PLANT(WholeInThePlant::check),
     HELD_READS(ReadsOfHeldOutputs::check),

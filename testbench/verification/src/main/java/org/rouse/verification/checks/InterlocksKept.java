@@ -65,6 +65,7 @@ final class InterlocksKept {
         history.scenario().site().interlocks().forEach(interlock -> new InterlocksKept(history, findings, interlock)
                 .play());
         TowardSafety.check(history, findings);
+        AbsentAtItsWorst.check(history, findings);
         WithheldParts.check(history, findings);
     }
 

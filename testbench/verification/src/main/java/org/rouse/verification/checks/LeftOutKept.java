@@ -1,9 +1,12 @@
 package org.rouse.verification.checks;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
@@ -23,12 +26,14 @@ final class LeftOutKept {
     private final Findings findings;
     private final Sources sources;
     private final ReplayedPlant plant;
+    private final LeftOutTold told;
 
     private LeftOutKept(History history, Findings findings) {
         this.history = history;
         this.findings = findings;
         sources = new Sources(history);
         plant = new ReplayedPlant(history);
+        told = new LeftOutTold(history, findings);
     }
 
     static void check(History history, Findings findings) {
@@ -49,6 +54,7 @@ final class LeftOutKept {
                 check.judgeDelivery(commit);
             }
         }
+        check.told.judgeIdleAlarms();
     }
 
     private void judgeLeaving(Commit commit, RecordedOp op) {
@@ -95,6 +101,14 @@ final class LeftOutKept {
                 .filter(other -> other.attempt().ops().stream().anyMatch(op -> replaces(other, op, commit, owed)))
                 .findFirst()
                 .orElse(null);
+        told.judge(
+                commit,
+                owed,
+                deliveries.isEmpty() ? null : deliveries.get(0),
+                Stream.of(newer, ownRule(commit, owed))
+                        .filter(Objects::nonNull)
+                        .min(comparingInt(Commit::index))
+                        .orElse(null));
         if (deliveries.size() > 1) {
             findings.add(
                     owed.bag() + " was given a left-out command twice",
@@ -108,7 +122,7 @@ final class LeftOutKept {
                     deliveries.get(0).attempt());
         } else if (deliveries.isEmpty()
                 && newer == null
-                && !isEndedAsOwnRule(commit, owed)
+                && ownRule(commit, owed) == null
                 && hadItsChance(commit, owed)) {
             findings.add("a left-out command to " + owed.bag() + " was lost", commit.attempt());
         }
@@ -131,8 +145,7 @@ final class LeftOutKept {
             boolean latches = owed.verb() == RecordedOp.Verb.PUT && sources.priority(commit) == Priority.SAFETY;
             return !isSameValue || !(latches || (op.isOwed() && other.index() < commit.index()));
         }
-        return op.isOwed()
-                && other.index() > commit.index()
+        return other.index() > commit.index()
                 && op.verb() == RecordedOp.Verb.PUT
                 && sources.priority(other) == Priority.SAFETY
                 && owed.verb() == RecordedOp.Verb.HOLD
@@ -140,14 +153,16 @@ final class LeftOutKept {
     }
 
     /** A {@code safety} put is replaced by its own source's next one, whatever the value. */
-    private boolean isEndedAsOwnRule(Commit commit, RecordedOp owed) {
+    private @Nullable Commit ownRule(Commit commit, RecordedOp owed) {
         return history.commits().stream()
                 .filter(other -> isNewer(other, commit) && sources.priority(other) == Priority.SAFETY)
                 .filter(other -> Objects.equals(
                         other.origin().attempt().rule(),
                         commit.origin().attempt().rule()))
-                .flatMap(other -> other.attempt().ops().stream())
-                .anyMatch(op -> (op.isOwed() || op.stage() == 0) && ReplayedPlant.shareAPlace(op, owed));
+                .filter(other -> other.attempt().ops().stream()
+                        .anyMatch(op -> (op.isOwed() || op.stage() == 0) && ReplayedPlant.shareAPlace(op, owed)))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Only an interlock can keep it back from a device that has returned, and each attempt that one stops is on record. */

@@ -2,9 +2,11 @@ package org.rouse.verification.checks;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
@@ -16,8 +18,10 @@ import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
 import org.rouse.verification.history.Times;
+import org.rouse.verification.history.Troubles;
 import org.rouse.verification.room.JudgedRoom;
 import org.rouse.verification.room.Matches;
+import org.rouse.verification.room.Moment;
 import org.rouse.verification.room.Truth;
 
 /**
@@ -78,6 +82,9 @@ final class NoEarlyEvents {
                 owed += isSurelyEarly(matches, event, fromUs) && (taker == null || !isOfARule(taker)) ? 1 : 0;
             }
         }
+        if (!isEdited(rule)) {
+            judgeDiscards(rule, matches, point, discards);
+        }
         if (discards.size() > excused && !isEdited(rule)) {
             findings.add(
                     rule.name() + " discarded " + discards.size() + " events, and only " + excused + " had a cause",
@@ -101,6 +108,43 @@ final class NoEarlyEvents {
                         .anyMatch(discard -> discard.decidedUs() + history.slackUs() >= history.takenUs(event)
                                 && matches.real(event).during(fromUs, discard.decidedUs()).stream()
                                         .anyMatch(at -> at.truth() != Truth.TRUE));
+    }
+
+    /** Each discard needs an event of its own that no rule served, and whose lines were in doubt between the two. */
+    private void judgeDiscards(Rule rule, Matches matches, Point point, List<Attempt> discards) {
+        Troubles troubles = new Troubles(history);
+        Spans hidden = history.devicesOf(rule.when()).stream()
+                .map(troubles::of)
+                .reduce(troubles.ofCoordinators(), Spans::union)
+                .lengthened(TrueAbsence.RETURN_US);
+        List<DeviceLine> unserved = new ArrayList<>(matches.eventDevice().publishes(point.name()));
+        unserved.removeIf(event -> {
+            Commit taker = takerOf(event);
+            return !fits(rule, event)
+                    || (taker != null && rule.name().equals(taker.attempt().rule()));
+        });
+        for (Attempt discard : discards) {
+            unserved.stream()
+                    .filter(event -> history.takenUs(event) <= discard.decidedUs() + history.slackUs())
+                    .filter(event -> hidden.touches(history.takenUs(event), discard.decidedUs())
+                            || !wasSurelyMet(matches, event, discard))
+                    .findFirst()
+                    .ifPresentOrElse(
+                            unserved::remove,
+                            () -> findings.add(
+                                    rule.name() + " discarded an event that came while its other lines were met",
+                                    discard));
+        }
+    }
+
+    /** The shard knew before the event that they were, and they stayed so. */
+    private boolean wasSurelyMet(Matches matches, DeviceLine event, Attempt discard) {
+        long fromUs = history.takenUs(event) - Times.SECOND_US;
+        List<Moment> known = matches.witnessed(event).during(fromUs, discard.decidedUs());
+        return fromUs > 0
+                && known.get(0).knownUs() < fromUs
+                && Stream.concat(known.stream(), matches.real(event).during(fromUs, discard.decidedUs()).stream())
+                        .allMatch(at -> at.truth() == Truth.TRUE);
     }
 
     /** The shard has shown it in good time, and had been told by then that the lines were not met. */

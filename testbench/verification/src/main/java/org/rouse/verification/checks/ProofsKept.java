@@ -39,6 +39,7 @@ final class ProofsKept {
     static void check(History history, Findings findings) {
         ProofsKept check = new ProofsKept(history, findings);
         history.commits().stream().filter(commit -> commit.promisedOps() > 0).forEach(check::follow);
+        WaitsForProofs.check(history, findings);
     }
 
     private void follow(Commit commit) {

@@ -157,7 +157,7 @@ final class ReplayedPlant {
         return meets(term, command.tuple()) && now != null && (now.equals(command.tuple()) || !meets(term, now));
     }
 
-    private boolean staysMet(Interlock.Term term, Commit commit) {
+    boolean staysMet(Interlock.Term term, Commit commit) {
         return commit.origin().attempt().ops().stream()
                         .noneMatch(op -> op.writes() && op.stage() == commit.stage() && names(term, op))
                 && term.devices().stream()

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
@@ -18,6 +19,7 @@ import org.rouse.rules.SyntaxException;
 import org.rouse.scenario.Request;
 import org.rouse.tuples.Condition;
 import org.rouse.tuples.Value;
+import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.History;
 
@@ -67,7 +69,12 @@ final class Sources {
     /** That of its rule or request, also for a follow-up. Null for the cluster's own commits, and for a key that was sent with several. */
     @Nullable
     Priority priority(Commit commit) {
-        Attempt attempt = commit.origin().attempt();
+        return priority(commit.origin().attempt());
+    }
+
+    /** The same for an attempt with any outcome. A follow-up has none. */
+    @Nullable
+    Priority priority(Attempt attempt) {
         Rule rule = history.rule(attempt.rule());
         if (rule != null) {
             return rule.priority();
@@ -79,9 +86,41 @@ final class Sources {
         return asked.size() == 1 ? asked.get(0) : null;
     }
 
+    /** The lines on this bag of each text that the attempt may have come from, whatever its outcome. A follow-up has those of its stage. */
+    List<List<Line>> linesOn(String bag, Attempt attempt) {
+        Attempt.Stage follows = attempt.follows();
+        Attempt origin = follows == null ? attempt : history.attempt(follows.txn());
+        if (origin == null) {
+            return List.of();
+        }
+        return Stream.concat(
+                        history.versionsOf(origin.rule()).stream().map(Rule::lines),
+                        requestsByKey.getOrDefault(origin.key(), List.of()).stream()
+                                .map(request -> lines(request.ops())))
+                .map(lines -> lines.stream()
+                        .filter(line -> bag.equals(line.bag()))
+                        .filter(line -> follows == null || line.stage() == follows.number() % RecordedOp.TO_OTHER_SITE)
+                        .toList())
+                .toList();
+    }
+
     /** Those that were sent with the commit's key. */
     List<Request> requestsOf(Commit commit) {
         return requestsByKey.getOrDefault(commit.attempt().key(), List.of());
+    }
+
+    /** Whether the op is left out, and takes the place of a waiting one: with another value, or as a {@code safety} put against a lower hold. */
+    boolean leavesOutAgainst(BagHistory.Use use, RecordedOp waiting) {
+        RecordedOp op = use.op();
+        if (!op.isOwed() || !ReplayedPlant.shareAnOutput(op, waiting)) {
+            return false;
+        }
+        return ReplayedPlant.shareAPlace(op, waiting)
+                ? !Objects.equals(op.tuple(), waiting.tuple())
+                : op.verb() == RecordedOp.Verb.PUT
+                        && priority(use.commit()) == Priority.SAFETY
+                        && waiting.verb() == RecordedOp.Verb.HOLD
+                        && HoldStack.priority(waiting) != Priority.SAFETY;
     }
 
     boolean isBelowSafety(Commit commit) {

@@ -60,6 +60,7 @@ final class ThenOrder {
     private final Findings findings;
     private final DroppedParts dropped;
     private final ReplayedPlant plant;
+    private final Sources sources;
     private final Map<Attempt.Stage, List<Attempt>> failures = new HashMap<>();
     private final Map<String, Commit> origins = new HashMap<>();
     private final Set<List<String>> lockers = new HashSet<>();
@@ -75,6 +76,7 @@ final class ThenOrder {
         dropped = new DroppedParts(history);
         leavers = history.commits().stream().filter(Commit::leavesOut).toList();
         plant = new ReplayedPlant(history);
+        sources = new Sources(history);
     }
 
     static void check(History history, Findings findings) {
@@ -120,7 +122,7 @@ final class ThenOrder {
                                 && (op.writes() || commit.course().proofs().isEmpty()))
                         .forEach(op -> unclaimed.add(write(followUp, op))));
         long overUs = commit.parts().stream()
-                .mapToLong(part -> passedUs(part.ops(), commit, appliedUs(part)))
+                .mapToLong(part -> history.absences().passedUs(part.ops(), commit, appliedUs(part)))
                 .reduce(commit.decidedUs(), Math::max);
         overUs = Math.max(overUs, overUs(commit, RecordedOp.TO_OTHER_SITE, commit.decidedUs(), unclaimed));
         for (int stage = 1; stage <= Limits.STAGES; stage++) {
@@ -220,7 +222,7 @@ final class ThenOrder {
         }
         if (superseder != null) {
             judgeSuperseded(commit, op, superseder, carried);
-            long doneUs = passedUs(List.of(op), superseder.commit, appliedUs(superseder));
+            long doneUs = history.absences().passedUs(List.of(op), superseder.commit, appliedUs(superseder));
             return isCountered(commit, op, superseder) ? Math.max(doneUs, acknowledgedUs(commit, superseder)) : doneUs;
         }
         if (carried != null && carried.commit.decidedUs() + history.slackUs() < openUs) {
@@ -238,18 +240,9 @@ final class ThenOrder {
         if (isLateBetween(halts, commit, op, Math.max(openUs, commit.course().chosenUs(op.stage())), untilUs)) {
             findings.add(op.bag() + " waited long after the earlier stages were applied", commit.attempt());
         }
-        return carried == null ? Spans.FOREVER_US : passedUs(List.of(op), carried.commit, appliedUs(carried));
-    }
-
-    /** When later stages stop waiting for these ops of one device, which the commit has sent: once they are applied, or may be left behind. */
-    private long passedUs(List<RecordedOp> ops, Commit sender, long appliedUs) {
-        String device = ops.get(0).bag();
-        boolean areAble = ops.stream().allMatch(op -> op.ifAble() || op.preempts() || !op.writes());
-        return (areAble ? history.absences().of(device) : history.absences().waived(device))
-                .spans().stream()
-                        .filter(away -> away.toUs() >= sender.decidedUs() - history.slackUs())
-                        .mapToLong(away -> Math.max(away.fromUs(), sender.decidedUs()))
-                        .reduce(appliedUs, Math::min);
+        return carried == null
+                ? Spans.FOREVER_US
+                : history.absences().passedUs(List.of(op), carried.commit, appliedUs(carried));
     }
 
     private void judgeHalted(Commit commit, Write carried, List<Halt> halts) {
@@ -281,7 +274,7 @@ final class ThenOrder {
     /** Whether the op had its stage's last word on its place, and that got another value. Later stages then wait for a person. */
     private static boolean isCountered(Commit commit, RecordedOp op, Write superseder) {
         List<RecordedOp> ops = commit.attempt().ops();
-        return !Objects.equals(op.tuple(), superseder.op.tuple())
+        return (op.verb() != superseder.op.verb() || !Objects.equals(op.tuple(), superseder.op.tuple()))
                 && ops.subList(ops.indexOf(op) + 1, ops.size()).stream()
                         .noneMatch(later -> later.stage() == op.stage()
                                 && later.bag().equals(op.bag())
@@ -327,12 +320,13 @@ final class ThenOrder {
         double until = carried == null ? Double.MAX_VALUE : turn(carried.commit, carried.op);
         Stream<BagHistory.Use> leftOut = leavers.stream()
                 .flatMap(leaver -> leaver.attempt().ops().stream().map(other -> new BagHistory.Use(leaver, other)))
-                .filter(use -> use.op().isOwed()
-                        && use.op().bag().equals(op.bag())
-                        && !Objects.equals(use.op().tuple(), op.tuple()));
-        return Stream.concat(bag.uses().stream(), leftOut)
+                .filter(use -> sources.leavesOutAgainst(use, op));
+        return Stream.concat(
+                        bag.uses().stream()
+                                .filter(use ->
+                                        use.op().writes() && place(use.op()).equals(place(op))),
+                        leftOut)
                 .filter(use -> turn(use.commit(), use.op()) > promised && turn(use.commit(), use.op()) < until)
-                .filter(use -> use.op().writes() && place(use.op()).equals(place(op)))
                 .filter(use -> !Owners.TIME_IS_UP.equals(use.commit().attempt().rule()))
                 .map(use -> write(use.commit(), use.op()))
                 .filter(write -> write.decidedUnder > promised)

@@ -59,14 +59,14 @@ final class TrueHealth {
         Spans out = device.spec().outOfService()
                 ? waived
                 : history.outages().on(device, "out-of-service").union(waived);
-        List<RecordLine.ServiceAsked> orders = history.record().extras(RecordLine.ServiceAsked.class).stream()
-                .filter(order -> order.device().equals(device.name()) && order.forUs() > 0)
+        List<RecordLine.Order> orders = history.record().extras(RecordLine.Order.class).stream()
+                .filter(order -> !order.accepted() && order.device().equals(device.name()) && order.forUs() > 0)
                 .toList();
         for (Spans.Span span : out.spans()) {
             long toUs = Math.min(span.toUs(), history.endUs());
             boolean isWaived = waived.touches(span.fromUs(), toUs - 1);
             if (orders.stream().noneMatch(order -> order.atUs() <= span.fromUs() + Times.SECOND_US)
-                    || (isWaived && orders.stream().noneMatch(RecordLine.ServiceAsked::leaveOut))) {
+                    || (isWaived && orders.stream().noneMatch(RecordLine.Order::leaveOut))) {
                 findings.add(
                         device.name() + " was out of service at " + Times.text(span.fromUs())
                                 + " without such an order",

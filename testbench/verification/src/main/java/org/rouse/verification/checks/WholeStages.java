@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Priority;
@@ -47,7 +48,7 @@ final class WholeStages {
                     || !ReplayedPlant.isLastWord(ops, promised)) {
                 continue;
             }
-            BagHistory.Use settler = plant.settler(origin, promised);
+            BagHistory.Use settler = settler(origin, promised);
             boolean isSuperseded = settler != null
                     && !settler.commit().origin().equals(origin)
                     && settler.commit().decidedUs() < origin.course().givenUpUs(promised.stage());
@@ -73,6 +74,19 @@ final class WholeStages {
                 }
             }
         }
+    }
+
+    /** A newer command supersedes even if it is left out, and so reaches the device late or never. */
+    private BagHistory.@Nullable Use settler(Commit origin, RecordedOp promised) {
+        BagHistory.Use settler = plant.settler(origin, promised);
+        int until =
+                settler == null ? history.commits().size() : settler.commit().index();
+        return history.commits().subList(origin.index(), until).stream()
+                .filter(other -> history.surelyBefore(origin, other.origin()))
+                .flatMap(other -> other.attempt().ops().stream().map(op -> new BagHistory.Use(other, op)))
+                .filter(use -> sources.leavesOutAgainst(use, promised))
+                .findFirst()
+                .orElse(settler);
     }
 
     /** {@link LeftOutKept} judges such a command. */
@@ -115,9 +129,9 @@ final class WholeStages {
     /** A later stage needs the superseded op's value to have been applied all the same, or a person's word. */
     private void judgeLater(RecordedOp promised, BagHistory.Use superseder, Commit followUp) {
         long dueUs = followUp.decidedUs() + history.slackUs();
-        CommittedPart part =
-                requireNonNull(history.part(superseder.commit().attempt().txn(), promised.bag()));
-        boolean wasApplied = superseder.op().verb() == promised.verb()
+        CommittedPart part = history.part(superseder.commit().attempt().txn(), promised.bag());
+        boolean wasApplied = part != null
+                && superseder.op().verb() == promised.verb()
                 && Objects.equals(superseder.op().tuple(), promised.tuple())
                 && part.applied()
                 && part.appliedUs() <= dueUs

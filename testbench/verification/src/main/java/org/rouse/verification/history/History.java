@@ -72,7 +72,7 @@ public final class History {
     public History(Scenario scenario, RunRecord record) {
         this.scenario = scenario;
         this.slackUs = record.uncertaintyUs() + (record.run().mode().equals(SIMULATED) ? 0 : PROCESS_SLACK_US);
-        this.absences = new Absences(record.extras(RecordLine.Health.class));
+        this.absences = new Absences(record.extras(RecordLine.Health.class), slackUs);
         this.outages = new Outages(
                 scenario,
                 Stream.concat(record.faults().stream(), absences.asFaults().stream())
@@ -124,7 +124,7 @@ public final class History {
         spread(devices.values()).forEach(device -> device.index(slackUs));
         spread(bags.values()).forEach(BagHistory::index);
         dateStimuli();
-        commits.forEach(commit -> timedStages.addAll(TimedStage.of(commit)));
+        commits.forEach(commit -> timedStages.addAll(TimedStage.of(commit, absences)));
         timedStages.forEach(stage -> stage.parts().forEach(part -> stagesByPart.put(part, stage)));
     }
 

@@ -19,8 +19,6 @@ import org.rouse.site.SiteGateway;
 
 /** When the conditions of the time bounds did not hold, from the faults as they really struck. */
 public final class Outages {
-    private static final Spans ALWAYS = new Spans(List.of(new Spans.Span(-Spans.FOREVER_US, Spans.FOREVER_US)));
-
     private record Struck(FaultLine.Target target, String name, String action) {}
 
     /** How long nodes may take to elect, rejoin and catch up. */
@@ -51,8 +49,8 @@ public final class Outages {
         this.sites = new SiteOutages(scenario, lines, this::lineDown, pauses);
         this.wan = Wan.of(scenario);
         for (SiteGateway gateway : scenario.site().gateways()) {
-            Spans unserved =
-                    absent(gateway.name()).intersection(gateway.backup() == null ? ALWAYS : absent(gateway.backup()));
+            Spans unserved = absent(gateway.name())
+                    .intersection(gateway.backup() == null ? Spans.ALWAYS : absent(gateway.backup()));
             Spans jammed = struck(FaultLine.Target.GATEWAY, gateway.name(), "jam");
             cells.put(gateway.name(), unserved.union(jammed));
         }
@@ -98,7 +96,7 @@ public final class Outages {
         return devices.computeIfAbsent(
                 device.name(),
                 name -> scenario.link(name).loss() >= 1
-                        ? ALWAYS
+                        ? Spans.ALWAYS
                         : struck(FaultLine.Target.DEVICE, name, "kill", "wipe", "jam")
                                 .union(unpowered(device))
                                 .union(cells.getOrDefault(device.spec().cell(), Spans.NONE))

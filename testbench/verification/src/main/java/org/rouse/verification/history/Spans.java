@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 public final class Spans {
     public static final long FOREVER_US = Long.MAX_VALUE / 4;
     static final Spans NONE = new Spans(List.of());
+    static final Spans ALWAYS = new Spans(List.of(new Span(-FOREVER_US, FOREVER_US)));
 
     /** One stretch, with both ends. */
     public record Span(long fromUs, long toUs) {}
@@ -51,6 +52,10 @@ public final class Spans {
     public boolean touches(long fromUs, long toUs) {
         int started = Times.countUpTo(spans, Span::fromUs, toUs);
         return started > 0 && spans.get(started - 1).toUs() >= fromUs;
+    }
+
+    public boolean covers(long fromUs, long toUs) {
+        return touches(toUs, toUs) && startOfStretchUs(toUs) <= fromUs;
     }
 
     /** When the stretch of this set began in which a time lies. A time outside the set is returned as it is. */

@@ -12,13 +12,13 @@ import org.rouse.record.RecordedOp;
  * A stage of a commit that has a timed hold, and the parts that have carried it out.
  *
  * @param holds its timed holds, as they were decided
- * @param earliestUs its start is no earlier: its devices had voted by then, and those of the stages before had acted
+ * @param earliestUs its start is no earlier: its devices had voted by then, and those of the stages before had acted or been left behind
  * @param latestUs nor later: the first of its parts had been decided
  */
 public record TimedStage(
         Commit commit, List<RecordedOp> holds, List<CommittedPart> parts, long earliestUs, long latestUs) {
     /** Those of a commit that is not itself a follow-up. A stage of which nothing has been decided is left out. */
-    static List<TimedStage> of(Commit commit) {
+    static List<TimedStage> of(Commit commit, Absences absences) {
         List<RecordedOp> holds =
                 commit.attempt().ops().stream().filter(TimedStage::isTimed).toList();
         if (holds.isEmpty() || commit.attempt().follows() != null) {
@@ -48,8 +48,9 @@ public record TimedStage(
                         commit, own, parts, earliestUs, deciders.get(0).decidedUs()));
             }
             for (CommittedPart part : parts) {
-                earliestUs =
-                        part.applied() && part.restore() == null ? Math.max(earliestUs, part.appliedUs()) : earliestUs;
+                earliestUs = part.applied() && part.restore() == null
+                        ? Math.max(earliestUs, absences.passedUs(part.ops(), part.commit(), part.appliedUs()))
+                        : earliestUs;
             }
         }
         return stages;
