@@ -1,6 +1,6 @@
 # A review of the tests that changed with held stages and failing plant
 
-Every test and check that was changed or deleted after `8821893f4` was read by someone who had written none of the changes. So were four earlier ones that
+Every test and check that was changed or deleted between `8821893f4` and `5d63a756d` was read by someone who had written none of the changes. So were four earlier ones that
 [nobody had read](records-bad-days-and-the-chip.md). A change had to be as strict as before, or be demanded by a change of promise.
 
 ## Tightened
@@ -42,6 +42,8 @@ Every test and check that was changed or deleted after `8821893f4` was read by s
 | The soak plays seed 84000816 again with an operator, although bags were blocked. | Only if each of them is owed a `safety` put, which no lower put may pass. `then-order` has judged that stage's wait, and the second run must pass everything. |
 | The demo's count of devices, and its views of `rouse slow` | The example has a sixth device. The order and the blamed device are now asserted by rule, and by room only the table's form. |
 | `priority-array` and the final bags let a snapshot carry out an owed release. | Only for a left-out release of that very hold, and for puts that are owed beside one. |
+| `OutOfServiceTest` expects a replaced fan at the owed value. | A released hold no longer comes back, as the promises now say. The other two cases are as they were. |
+| `HeldStagesTest` times its faults from a calm run's decision. | It has the same seven moments, and one more assertion. |
 | `HoldAfterPowerCutTest` overspends by clients. | It still asserts that the device is spent, and the same bound. |
 | The lying gateway claims version 5. | At 4 it would be turned away, and its lies would reach nothing. |
 | `benchmarks/slice-record` files an aborted stage under its home. | Each is still judged in one slice. In the wrong one it fails there, so nothing is hidden. |
