@@ -206,6 +206,11 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A second review of changed tests](changed-tests-reviewed-again.md)
 - [Breaking the shard's new records](breaking-the-shards-records.md)
 - [The shard's records, the first bad days, and the chip](records-bad-days-and-the-chip.md)
+- [Trying to break proofs, `if able`, out of service, early events and labels](breaking-failing-plant.md)
+- [Trying to break held stages](breaking-held-stages.md)
+- [Trying to break the intake and the node's threads](breaking-the-intake.md)
+- [A review of the tests that changed with held stages and failing plant](changed-tests-of-stages-and-plant.md)
+- [Checking failing plant from the manual](checks-of-failing-plant.md)
 
 ### Measuring
 
@@ -490,6 +495,8 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A rule that waited for a store tuple drained a device with no wake-up receiver](bug-waiting-rule-drains-deaf-device.md)
 - [A wide rule's waste was underbooked](bug-wide-rule-waste-is-underbooked.md)
 - [A busy door stopped opening](bug-busy-door-stays-shut.md)
+- [A gateway called a device for as long as the log stalled](bug-calls-go-on-while-the-log-stalls.md)
+- [Hurried acknowledgements spent a device that clients command often](bug-hurried-acknowledgements-spend-a-device.md)
 
 ### Holds, stages and interlocks
 
@@ -577,6 +584,9 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [A damper opened while its fan was held off](bug-rd-passes-a-held-output.md)
 - [A rename kept an exempt rule's last stage waiting for ever](bug-rename-ends-an-exemption.md)
 - [A repaired device comes back with an old hold](bug-returned-device-keeps-an-old-hold.md)
+- [A waiting hold outlived a left-out `safety` put](bug-hold-outlives-a-left-out-safety-put.md)
+- [A proof or a request waited among an overloaded leader's reports](bug-proof-waits-among-reports.md)
+- [A device that had lost its commands got a released hold back](bug-wiped-device-gets-a-released-hold.md)
 
 ### Matches, timers and the clock
 
@@ -850,6 +860,9 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Reports stayed spaced for 20 s after a blackout](bug-spacing-outlasts-a-blackout.md)
 - [A torn record moved an output twice](bug-torn-record-moves-an-output-twice.md)
 - [Rounds in a deep cell slowed each other](bug-deep-rounds-collide.md)
+- [A slow or lossy link to the radio breaks the time limits](bug-bad-link-to-the-radio.md)
+- [A late frame of an earlier life hid a wiped device](bug-late-frame-hides-a-wiped-device.md)
+- [A gateway's old silence left a healthy device out](bug-old-silence-leaves-a-device-out.md)
 
 ### Replication and overload
 

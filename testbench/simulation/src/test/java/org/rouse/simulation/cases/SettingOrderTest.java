@@ -32,7 +32,8 @@ class SettingOrderTest {
         String read = "rd a/wanted (?now); ";
         Stage stage = stage().allowanceUa(600)
                 .device(building + "/button", "event", "")
-                .rules(lines("rule up; priority " + priority + "; when; get " + building + "/button ('v', _); "
+                .rules(lines("rule up; priority " + priority + (readsInWhen ? "; keep early events" : "")
+                        + "; when; get " + building + "/button ('v', _); "
                         + (readsInWhen ? read + "do; " : "do; " + read) + "set a/wanted ('value', ?now + 1); put "
                         + building + "/notes ('v', ?now); end"));
         IntStream.range(0, 6).forEach(press -> stage.sample(2_000 + press, building + "/button", press, ""));
