@@ -53,6 +53,9 @@ public final class ChannelTurns {
     /** What a round in a full cell needs. */
     private static final long LEAST_LEFT_US = 1_000_000;
 
+    /** Half of the leader's least window. {@code safety} rounds never wait, so one cell could otherwise keep the window full against all others. */
+    private static final int MOST_SAFETY_ROUNDS_COUNTED = 2;
+
     /** The strain at which a channel has room for about one round. */
     private static final int STRAIN_OF_ONE_ROUND = 4;
 
@@ -87,6 +90,7 @@ public final class ChannelTurns {
         final Set<Turn> underWay = new LinkedHashSet<>();
         final TreeSet<Turn> waiting = new TreeSet<>(OLDEST_FIRST);
         long loadUs;
+        int safetyRounds;
 
         /** More rounds at once would then only lose each other's frames. */
         boolean collides;
@@ -99,6 +103,11 @@ public final class ChannelTurns {
 
         Channel(String cell) {
             this.cell = cell;
+        }
+
+        /** How much of the leader's window it takes up. */
+        int countedRounds() {
+            return underWay.size() - Math.max(0, safetyRounds - MOST_SAFETY_ROUNDS_COUNTED);
         }
     }
 
@@ -115,6 +124,10 @@ public final class ChannelTurns {
             this.channel = channel;
             this.device = device;
             this.costUs = costUs;
+        }
+
+        boolean isSafety() {
+            return transaction.work.urgency() == Urgency.SAFETY;
         }
 
         boolean goesAlone() {
@@ -174,9 +187,12 @@ public final class ChannelTurns {
     /** Gives up the transaction's turn, or its place in the queue. */
     void leave(HomeTransaction transaction) {
         Turn turn = turns.remove(transaction);
-        if (turn != null && turn.channel.underWay.remove(turn)) {
+        if (turn != null && turn.channel.underWay.contains(turn)) {
+            rounds -= turn.channel.countedRounds();
+            turn.channel.underWay.remove(turn);
+            turn.channel.safetyRounds -= turn.isSafety() ? 1 : 0;
+            rounds += turn.channel.countedRounds();
             turn.channel.loadUs -= turn.costUs;
-            rounds--;
             callNext(turn.channel);
         } else if (turn != null) {
             turn.channel.waiting.remove(turn);
@@ -294,8 +310,10 @@ public final class ChannelTurns {
         turn.channel.collides = device != null && cells.path(device).getSlowerPercent() > 0;
         turn.sinceUs = context.steadyUs();
         turn.channel.begunUs = turn.sinceUs;
+        rounds -= turn.channel.countedRounds();
         turn.channel.underWay.add(turn);
-        rounds++;
+        turn.channel.safetyRounds += turn.isSafety() ? 1 : 0;
+        rounds += turn.channel.countedRounds();
         turn.channel.loadUs += turn.costUs;
     }
 
