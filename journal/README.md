@@ -888,6 +888,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [An old disk at a site led alone, and overwrote the others](bug-old-disk-at-a-site-undoes-commits.md)
 - [An old disk split a grown cluster, and a wiped node never rejoined](bug-old-disk-serves-alone.md)
 - [A pause after old disks repeated a stage](bug-old-disks-repeat-a-stage.md)
+- [One cell's safety rounds filled the leader's window](bug-one-cell-fills-the-window.md)
 - [One error stopped every leader in turn](bug-one-error-stops-every-leader.md)
 - [One room holds a majority](bug-one-room-holds-a-majority.md)
 - [An overloaded leader did less (partly open)](bug-overloaded-leader-does-less.md)

@@ -30,7 +30,7 @@ import org.rouse.shard.proto.Progress;
  *
  * <p>A transaction takes its turn in the cell of its last device in this building. A device that is being asked
  * already does not count, since one frame or one vote then serves both. But a rule's later firings do not pass others that wait.
- * {@code safety} transactions, follow-ups and the ends of holds never wait, but their rounds count.
+ * {@code safety} transactions, follow-ups and the ends of holds never wait, but their rounds count, up to a bound for {@code safety}.
  *
  * <p>Each level of a gateway's strain halves the room in its cell, and past one round at a time it doubles a gap between them.
  * Every device then counts, since each part costs the gateway time. So it does while the leader is short of time itself, and its {@link Intake}
