@@ -1,10 +1,44 @@
 # Where the time goes
 
-The main job at full size, with rules in safe order, at `6295a8c75`: before any of this release's work on speed. Make this page again after each large change.
+Make this page again after each large change.
+
+## The campus with held stages
+
+The full campus in safe order, at `8ff0ed9c5`. This is the last of [three runs](timing-stages-and-speed.md), and has their highest p99.
+
+**A later stage is no longer the largest part of the tail. The vote is, mostly of devices three hops away.**
+
+Times are in ms. The first four columns are each phase's own percentiles. The others are means over the firings whose whole wait is in that range, so they add up.
+
+| phase, until | p50 | p90 | p99 | last | typical | fastest 90% | slowest 1% |
+|---|---|---|---|---|---|---|---|
+| report: the leader begins | 11 | 30 | 84 | 392 | 14 | 14 | 44 |
+| wake: the last device has locked | 27 | 51 | 113 | 252 | 30 | 30 | 53 |
+| vote: the leader decides | 15 | 53 | 126 | 477 | 18 | 19 | **117** |
+| log: a majority of disks has it | 6 | 10 | 17 | 44 | 7 | 7 | 7 |
+| deliver: the first stage has acted | 9 | 28 | 70 | 426 | 11 | 11 | 59 |
+| then: the last stage has acted | 0 | 38 | 101 | 698 | 8 | 8 | 91 |
+| whole wait | **88** | 177 | **312** | 908 | 88 | 89 | 369 |
+| 0.4.1, in turns with it | 104 | | 502 | 909 | | | |
+| [the limit for stages](stage-radio.md#the-limit), with the first stage as it is | 65 | | 252 | | | | |
+| the same, if each loss were known at once | 42 | | 118 | | | | |
+
+The wait is 23 ms over the limit at the median, and 60 at p99. What stands between them:
+
+- **The later stage, at p99.** It takes 91 ms of the slowest 1%, down from 373, where the limit's step takes 8 to 26 and 14 to 59 at its p99. Nobody is told of a lost frame, and the step queues in a busy cell.
+  On the virtual clock, twelve small sites have the same p99, 310, so faster machines should gain little here.
+- **The machines, at the median.** Those sites' p50 is 71, which leaves about 17 ms for the log, computing and sockets. The phase `log` is 7. This is an estimate, since this campus was not played on the virtual clock.
+- **Beyond that limit, the first stage's losses.** It is three quarters of the slowest firings' wait. Of those, 75% have a device three hops away and 82% have stages, against 6% and 31% of the fastest 90%. To the nearest per cent, none followed a failed attempt.
+
+The coordinators used 4.1 of 32 cores, the gateways 2.6 and the simulated devices 2.5. The table below is from another seed and machine, so the 3 to 5 ms by which each early phase is typically shorter here may not be the code's.
+
+## Before held stages
+
+The main job at full size, with rules in safe order, at `6295a8c75`: before any of this release's work on speed.
 
 **The machines mostly wait, and they wait for the radio and for a second transaction.** So the next change is to how stages are coordinated, and not to the code's speed.
 
-## The table
+### The table
 
 Times are in ms. The first four columns are each phase's own percentiles, so p90 to the last is its long tail. The others are means over the firings whose whole wait is in that range, so they add up.
 
@@ -33,7 +67,7 @@ Times are in ms. The first four columns are each phase's own percentiles, so p90
 
 The campus is at about twice its limit, and the hospitals at two and a half times. The campus served all 40,300 firings in each run. The health system served 805,325 of 805,681. Every check passed in both.
 
-## The limit
+### The limit
 
 It is an estimate, from the [hardware model](../docs/how-it-works/hardware.md), with free processors and an instant log.
 
@@ -42,7 +76,7 @@ It is an estimate, from the [hardware model](../docs/how-it-works/hardware.md), 
 - A later stage needs at least one frame up and one down, to devices that are awake. One such step is the phase `deliver`, which takes 11 ms typically and 29 between p90 and p99 of the plain peak. Two of them, for the third of firings that have stages, give about 62 and 265.
 - A clinic's leader is 20 ms away. The report, the call, the vote and the command each cross that line, and the log takes a round trip of 12 ms between data centres, which adds 92 ms. A stage adds another round trip.
 
-## Computing, sending, disk or waiting
+### Computing, sending, disk or waiting
 
 Of the campus's fastest 90%, which take 118 ms:
 
@@ -66,7 +100,7 @@ The health system's machines, over the 40 measured seconds, as median and worst:
 
 All 129 coordinators used 75 cores, which is 3.7 ms a firing, against 2.4 on the campus. These machines' network runs on their own cores.
 
-## Why the last were last
+### Why the last were last
 
 | cause | all firings | the campus's slowest 1% | the health system's |
 |---|---|---|---|
@@ -79,13 +113,13 @@ All 129 coordinators used 75 cores, which is 3.7 ms a firing, against 2.4 on the
 - **A slower machine.** The hospitals' own p99 runs from 443 to 1,139. The worst had a coordinator on a machine whose host took 58% of its time, and lost 93 firings. That shows in `report`, which takes 244 ms in the hospitals' slowest 1% against 38 on the campus.
 - **The largest hospital** lost 151 of 51,170, with a p99 of 983, though its machines were a third to a half idle. Its record has 599 attempts that ended as `failover`, warm-up included, with no fault injected. That was not traced. Five other hospitals lost 112 in all.
 
-## What follows
+### What follows
 
 1. Keep later stages' devices locked and awake. It is worth up to 250 ms of the p99.
 2. Keep the lead away from a machine that is short of processor time, without a change of leader for each stall.
 3. Then the 20 ms of computing and sockets, and the 7 of the log, at the median.
 
-## Method
+### Method
 
 ```sh
 benchmarks/scenario campus-peak --ordered --seconds 20 --seed 9302 --out RECORD    # add --sim for ideal machines
