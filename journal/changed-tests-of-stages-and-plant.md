@@ -57,3 +57,8 @@ Every test and check that was changed or deleted between `8821893f4` and `5d63a7
 - An upgraded run that never reaches version 6 is never judged on the order across rules.
 - Proofs and the options for early events changed the meaning of many old seeds of `soak`, `--rooms` and `--plant`. No failure was the reason.
 - Nobody else has read the tightenings above, or the one line by which `TestAgreesWithSimTest` no longer expects a firing of the shard's own chores.
+
+## Read afterward, by another reader
+
+`then-order` and `whole-stages` now count a left-out command as a superseder, and `priority-array` and `final-bags` allow a snapshot that has carried out an owed release. Each excuse needs a left-out command on that very output, so other rules are judged as before.
+The last two only allow the new snapshot, so no seeded run would notice a released hold that came back. `SettingOrderTest`'s `safety` rule gained `keep early events`, which is what it meant before.
