@@ -211,6 +211,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Trying to break the intake and the node's threads](breaking-the-intake.md)
 - [A review of the tests that changed with held stages and failing plant](changed-tests-of-stages-and-plant.md)
 - [Checking failing plant from the manual](checks-of-failing-plant.md)
+- [Held stages, failing plant, and the shard's speed](stages-plant-and-speed.md)
 
 ### Measuring
 
@@ -223,6 +224,7 @@ bug entry says how the bug showed, its cause and its fix. Entries describe the p
 - [Where the time goes](where-the-time-goes.md)
 - [Waits to the last stage, and figures that outlast a leader](daily-figures.md)
 - [The health system with held stages](health-system-with-held-stages.md)
+- [Timing held stages and the shorter firing against 0.4.1](timing-stages-and-speed.md)
 
 ## Bugs
 

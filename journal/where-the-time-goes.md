@@ -32,6 +32,10 @@ The wait is 23 ms over the limit at the median, and 60 at p99. What stands betwe
 
 The coordinators used 4.1 of 32 cores, the gateways 2.6 and the simulated devices 2.5. The table below is from another seed and machine, so the 3 to 5 ms by which each early phase is typically shorter here may not be the code's.
 
+## The health system
+
+[Its latest table](health-system-with-held-stages.md) is from one run on starved machines. The tail there is reports that wait for their leader.
+
 ## Before held stages
 
 The main job at full size, with rules in safe order, at `6295a8c75`: before any of this release's work on speed.
