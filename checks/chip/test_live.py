@@ -127,11 +127,13 @@ class LiveTest(unittest.TestCase):
         breathing.start()
         self.addCleanup(breathing.join)
         self.addCleanup(over.set)
-        demo.type(f"cut {LAB}co2 slice {chance.randint(1, 85)}")
         values = itertools.cycle(range(1, 80))
         for round_ in range(MOST_ROUNDS):
             if round_ >= LEAST_ROUNDS and CUTS <= demo.cuts().keys():
                 break
+            # Another cut can come while this one is tearing its page, and is then all that shows.
+            if round_ % LEAST_ROUNDS == 0 and "in an erase" not in demo.cuts():
+                demo.type(f"cut {LAB}co2 slice {chance.randint(1, 85)}")
             show(4)
             cut()
             value = demo.until("a commit", lambda: commit(tried := next(values)) and tried)
