@@ -40,6 +40,8 @@ Since then `--plant` 412003014 has overrun a time limit, untraced. No large swee
 
 **Unreviewed.** Nobody else has read the checks that [the review](changed-tests-of-stages-and-plant.md) tightened, or the moments added to `HeldStagesTest`. The cap on [one cell's share of the window](bug-one-cell-fills-the-window.md) may not be the whole cause of `test_stolen_gateway`'s two failures on a very busy machine.
 
+The chip's live test failed two runs in three, because its one cut in an erase was never reported. It now aims that cut again, and passed five of five, with both failing seeds. That another cut hid the first is a guess from reading.
+
 ## Figures
 
 The full campus, `--ordered`, on real processes, in three alternated runs. All six served every firing and passed every check.
@@ -59,7 +61,7 @@ New: [proofs](proof.md), [`if able` and out of service](absent-devices.md), [ear
 
 | code | run | result |
 |---|---|---|
-| `cf299f708` | CI's | 54 of 54 |
+| `cf299f708`, `3171dfcf0` | CI's | 54 of 54 each |
 | before the last fixes | `--upgrade-from` 0.4.1 `--mixed`, twice, once with seed 731905 | 54 of 54 each. It no longer asks 0.4.1's leaders for an order that they never promised. |
 | with withheld commands | the new drill `interlock-abroad`, with two clients | It failed `enough-commits`, which was not traced. |
 
