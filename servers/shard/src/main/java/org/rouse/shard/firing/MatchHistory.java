@@ -28,15 +28,15 @@ final class MatchHistory {
     private final boolean isTimed;
 
     /** The matches that have committed or are on record as missed, and so need no verdict. */
-    private final Times settled = new Times();
+    private final SortedTimes settled = new SortedTimes();
 
     /** For a rule with alternatives: the commits that were each taken for the first of a match. */
-    private final Times firsts = new Times();
+    private final SortedTimes firsts = new SortedTimes();
 
     /** The matches that this leader has seen due, and those for which it has an aborted attempt on record. */
-    private final Times owed = new Times();
+    private final SortedTimes owed = new SortedTimes();
 
-    private final Times attempted = new Times();
+    private final SortedTimes attempted = new SortedTimes();
 
     /** It is not fired if the values that it committed with have changed since. */
     private @Nullable Mark lastCommit;
@@ -236,7 +236,7 @@ final class MatchHistory {
     }
 
     /** The times of the commits that were each taken for the first of a match. Whatever is removed is forgotten. */
-    Times firsts() {
+    SortedTimes firsts() {
         return firsts;
     }
 
@@ -290,7 +290,7 @@ final class MatchHistory {
 
     /** The times that name the match at the new horizon go on naming it. Those of earlier matches go. */
     private void moveUp(long horizonUs, long headBeginUs) {
-        for (Times times : new Times[] {settled, firsts, owed, attempted}) {
+        for (SortedTimes times : new SortedTimes[] {settled, firsts, owed, attempted}) {
             long lastUs = times.before(horizonUs);
             if (lastUs != Long.MIN_VALUE) {
                 times.remove(Long.MIN_VALUE, horizonUs);
@@ -332,7 +332,7 @@ final class MatchHistory {
         context.log().recordLazily(Fact.newBuilder().setLookedBack(news));
     }
 
-    private static boolean isIn(Times times, Match match) {
+    private static boolean isIn(SortedTimes times, Match match) {
         return times.from(match.beginUs()) < match.endUs();
     }
 }

@@ -55,7 +55,7 @@ final class MatchTimeline {
     private final List<Match> matches = new ArrayList<>(2);
 
     /** The times at which a commit took its match's tuple, so that the next match began. */
-    private final Times cuts = new Times();
+    private final SortedTimes cuts = new SortedTimes();
 
     /** No match is known from before this time. */
     private long horizonUs;
@@ -213,7 +213,7 @@ final class MatchTimeline {
         return horizonUs;
     }
 
-    Times cuts() {
+    SortedTimes cuts() {
         return cuts;
     }
 

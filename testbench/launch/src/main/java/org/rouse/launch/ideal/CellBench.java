@@ -39,7 +39,7 @@ public final class CellBench {
 
     private final Scenario scenario;
     private final List<Pace> paces;
-    private final Timetable timetable;
+    private final IdealTimetable timetable;
     private final Consumer<String> progress;
     private final Map<String, IdealGateway> gateways = new HashMap<>();
     private final List<Loop> loops = new ArrayList<>();
@@ -67,7 +67,7 @@ public final class CellBench {
         this.scenario = scenario;
         this.paces = paces;
         this.progress = progress;
-        timetable = new Timetable(scenario.stimuli(), paces);
+        timetable = new IdealTimetable(scenario.stimuli(), paces);
     }
 
     /** {@code launcher} is the command that stands for {@code rouse}. The cluster keeps its files in the folder. */

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.function.LongConsumer;
 
 /** A sorted set of times. Each rule has several, which every review reads and which are mostly empty, so they lie in one array. */
-final class Times {
+final class SortedTimes {
     private static final long[] NONE = {};
 
     private long[] sorted = NONE;

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.rouse.scenario.Stimulus;
 import org.rouse.tuples.Value;
 
-class TimetableTest {
+class IdealTimetableTest {
     /** One a second from the tenth on. The third fires nothing. */
     private static final List<Stimulus> STIMULI = IntStream.range(0, 8)
             .mapToObj(second -> new Stimulus(
@@ -21,7 +21,8 @@ class TimetableTest {
                     second == 2 ? List.of() : List.of("call")))
             .toList();
 
-    private final Timetable timetable = new Timetable(STIMULI, List.of(Pace.parse("0.5:4"), Pace.parse("2:2")));
+    private final IdealTimetable timetable =
+            new IdealTimetable(STIMULI, List.of(Pace.parse("0.5:4"), Pace.parse("2:2")));
 
     @Test
     void eachPaceStretchesItsPartOfTheScenario() {
@@ -39,7 +40,7 @@ class TimetableTest {
 
     @Test
     void pacesThatOutlastTheScenarioAreRefused() {
-        assertThatThrownBy(() -> new Timetable(STIMULI, List.of(Pace.parse("2:5"))))
+        assertThatThrownBy(() -> new IdealTimetable(STIMULI, List.of(Pace.parse("2:5"))))
                 .hasMessageContaining("too short");
     }
 }

@@ -9,11 +9,11 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
-class TimesTest {
+class SortedTimesTest {
     @Test
     void itAgreesWithATreeSet() {
         SplittableRandom random = new SplittableRandom(1);
-        Times times = new Times();
+        SortedTimes times = new SortedTimes();
         TreeSet<Long> model = new TreeSet<>();
         for (int step = 0; step < 5_000; step++) {
             long atUs = random.nextLong(-20, 20);

@@ -10,7 +10,7 @@ import org.rouse.scenario.Stimulus;
  * When each stimulus of a run is due, and how long it waited for its commit. A wait runs from the time that was due, so a load that falls
  * behind hides nothing. Times count from the run's start.
  */
-final class Timetable {
+final class IdealTimetable {
     private final List<Stimulus> stimuli;
     private final long[] dueUs;
     /** The first stimulus of each pace, and then one past the last. */
@@ -18,7 +18,7 @@ final class Timetable {
 
     private final AtomicLongArray waitsUs;
 
-    Timetable(List<Stimulus> stimuli, List<Pace> paces) {
+    IdealTimetable(List<Stimulus> stimuli, List<Pace> paces) {
         this.stimuli = stimuli;
         dueUs = new long[stimuli.size()];
         waitsUs = new AtomicLongArray(stimuli.size());
