@@ -429,7 +429,7 @@
 
   <profiles>
     <profile>
-      <!-- Leaves out the slowest tests, for use between commits. It is off because it checks less. journal/parallel-ci.md
+      <!-- Leaves out the slowest tests, for use between commits. It is off because it checks less. journal/decisions/testing/parallel-ci.md
            has the times. -->
       <id>quick</id>
       <properties>
@@ -439,7 +439,7 @@
     </profile>
     <profile>
       <!-- Builds the comparison with etcd; turn it on to run that. No gain in build time was measured. See
-           journal/etcd-comparison.md. -->
+           journal/decisions/measuring/etcd-comparison.md. -->
       <!-- Kept apart, so that building the product fetches nothing of etcd's client. -->
       <id>benchmarks</id>
       <modules>
@@ -448,7 +448,7 @@
     </profile>
     <profile>
       <!-- Builds the check that the tests catch planted bugs. It is off because the product needs none of it; turn it on after
-           moving code that a planted bug names. No gain in build time was measured. See journal/planted-bugs.md. -->
+           moving code that a planted bug names. No gain in build time was measured. See journal/decisions/testing/planted-bugs.md. -->
       <id>planted-bugs</id>
       <modules>
         <module>checks/planted-bugs</module>
@@ -456,7 +456,7 @@
     </profile>
     <profile>
       <!-- Builds the translator, which radio/chip/build turns on. It is off because it fetches 29 MB of compiler that only the
-           chip's image needs. See journal/chip-image.md. -->
+           chip's image needs. See journal/decisions/devices/chip-image.md. -->
       <id>chip</id>
       <modules>
         <module>tools/translator</module>

@@ -12,7 +12,7 @@
  * that never commit are those of a deposed leader, which runs on with a copy of the state.
  *
  * Each WITHOUT_ switch shows that its rule is needed, and gains nothing that can be measured. It is off because the model then
- * fails. ./check turns them on one at a time; do so to read a counterexample. See journal/protocol-model.md.
+ * fails. ./check turns them on one at a time; do so to read a counterexample. See journal/decisions/testing/protocol-model.md.
  */
 
 #ifndef SECOND_HOME

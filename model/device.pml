@@ -2,7 +2,7 @@
  * The device's side of commit.pml, after Voter and Memory. Throughout, d is a device and n a number.
  *
  * Each WITHOUT_ switch shows that its rule is needed, and gains nothing that can be measured. It is off because the model then
- * fails. ./check turns them on one at a time; do so to read a counterexample. See journal/protocol-model.md.
+ * fails. ./check turns them on one at a time; do so to read a counterexample. See journal/decisions/testing/protocol-model.md.
  */
 
 #define OVER(d) device[d].over

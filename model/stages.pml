@@ -5,13 +5,13 @@
  * A gateway only passes messages on, so its change is loss and delay, and a cause for giving held parts up.
  *
  * IN_CELL adds the design that was rejected: the leader arms the gateway, which commits the held parts by itself when it hears the
- * device above. It holds only with a fence in each device's flash, and while at most one device dies. See journal/stage-radio.md.
+ * device above. It holds only with a fence in each device's flash, and while at most one device dies. See journal/decisions/holds-and-stages/stage-radio.md.
  *
  * The network is a set of everything ever sent that can still matter, and the leader sends all that it may after each step. When the
  * faults end, all that is in flight is lost, and the run goes on until nothing more can happen.
  *
  * Each WITHOUT_ switch shows that its rule is needed, and gains nothing that can be measured. It is off because the model then
- * fails. ./check turns them on one at a time; do so to read a counterexample. See journal/protocol-model.md.
+ * fails. ./check turns them on one at a time; do so to read a counterexample. See journal/decisions/testing/protocol-model.md.
  */
 
 #ifndef DEATHS

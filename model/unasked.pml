@@ -6,7 +6,7 @@
  * it may judge any ready that it has heard against any prepare that it has been given, at any time or never.
  *
  * Each WITHOUT_ switch shows that its rule is needed, and gains nothing that can be measured. It is off because the model then
- * fails. ./check turns them on one at a time; do so to read a counterexample. See journal/protocol-model.md.
+ * fails. ./check turns them on one at a time; do so to read a counterexample. See journal/decisions/testing/protocol-model.md.
  */
 
 #ifndef NUMBERS

@@ -209,6 +209,5 @@ class WithoutAClusterTest(unittest.TestCase):
         self.assertCountEqual(listed, expected)
 
     def test_the_index_of_the_journal_lists_every_entry(self):
-        listed = re.findall(r"]\(([^)/]+)\)", (ROOT / "journal/README.md").read_text())
-        missing = {entry.name for entry in ROOT.glob("journal/*.md")} - {"README.md", *listed}
-        self.assertFalse(missing, "add a line for each to journal/README.md")
+        done = subprocess.run([ROOT / "journal/index", "--check"], capture_output=True, text=True)
+        self.assertEqual(done.returncode, 0, done.stdout + done.stderr)

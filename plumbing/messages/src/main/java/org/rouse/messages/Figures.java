@@ -19,7 +19,7 @@ public final class Figures {
 
     /** The highest level of strain that a gateway reports. */
     public static final int MOST_STRAIN = 9;
-    /** About what one report costs: see journal/console.md. */
+    /** About what one report costs: see journal/decisions/interfaces/console.md. */
     public static final double SAMPLE_UC = 150;
 
     /** About what one heartbeat costs a device that is asked after: see docs/guide/health.md. */

@@ -18,7 +18,7 @@ public final class VotingTime {
     /** Fewer devices fill no channel. If they are slow, it is because one of them hardly answers. */
     public static final int FEWEST_TO_FILL = 16;
 
-    /** How much longer than likely a bad round takes. See journal/refusing-wide-rules.md. */
+    /** How much longer than likely a bad round takes. See journal/decisions/radio/refusing-wide-rules.md. */
     private static final double BAD_ROUND = 1.25;
 
     private static final double HOP_US = 2_200;

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * thread cannot serve the messages of many more cells than that, so the rest go to <b>lanes</b>: reactors of one thread and no loop.
  */
 final class SocketLanes {
-    /** At the peak, so many cells keep a thread's sockets about a third busy. See journal/node-time.md. */
+    /** At the peak, so many cells keep a thread's sockets about a third busy. See journal/decisions/processor-time/node-time.md. */
     static final int CONNECTIONS_A_LANE = 400;
 
     private final Reactor main;

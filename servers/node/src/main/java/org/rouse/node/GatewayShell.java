@@ -54,7 +54,7 @@ public final class GatewayShell {
 
     /**
      * With 150, the campus's gateways take 1.8 cores at the peak in place of 2.5. It is not the default because their threads are
-     * then 87% busy. Set it where a large site must fit a small machine. See journal/gateway-time.md.
+     * then 87% busy. Set it where a large site must fit a small machine. See journal/decisions/processor-time/gateway-time.md.
      */
     private static final String GATEWAYS_A_LOOP_VARIABLE = "ROUSE_GATEWAYS_A_THREAD";
 

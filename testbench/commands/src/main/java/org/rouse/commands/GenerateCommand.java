@@ -87,7 +87,7 @@ public final class GenerateCommand implements Callable<Integer> {
     // Tries the worst radio paths that a site may have. It is off because the campus that the figures describe has
     // mixed links; turn it on to see how a workload degrades. It gains no speed: docs/reference/benchmarks.md has what
     // it costs.
-    // See journal/channel-turns.md.
+    // See journal/decisions/radio/channel-turns.md.
     @Option(names = "--far", description = "Make every link three hops that each lose a fifth.")
     private boolean far;
 

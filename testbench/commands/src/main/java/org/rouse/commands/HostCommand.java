@@ -44,7 +44,7 @@ public final class HostCommand implements Callable<Integer> {
 
     // Gains simulated hardware that keeps time better: its lag at p99 was 0.8 ms, against 1.9 ms with syncs. It is off
     // because real flash loses no finished write, and this does when the machine loses power. Turn it on for a slow
-    // disk, in a run with no power cut. See journal/separate-machines.md.
+    // disk, in a run with no power cut. See journal/decisions/measuring/separate-machines.md.
     @Option(
             names = "--unsynced-flash",
             description = "Spare a slow disk the sync of each flash write. The machine must then keep its power.")

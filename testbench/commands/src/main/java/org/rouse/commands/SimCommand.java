@@ -34,7 +34,7 @@ public final class SimCommand implements Callable<Integer> {
 
     // Gives what 'rouse conform' replays. It is off because traces are large, and kept in memory until the run ends.
     // Turn it on
-    // to check a port of the firmware. See journal/chip-image.md.
+    // to check a port of the firmware. See journal/decisions/devices/chip-image.md.
     @Option(names = "--traces", paramLabel = "DIR", description = "Record each device's trace here.")
     private @Nullable Path traces;
 

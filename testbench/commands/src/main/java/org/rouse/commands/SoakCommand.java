@@ -36,13 +36,13 @@ public final class SoakCommand implements Callable<Integer> {
 
     // Finds failures in fewer seeds: of 109 that failed in 100,000, 101 were among the 2,439 rough ones. It is off
     // because each takes seconds, and the other kinds of seed go unplayed. Turn it on after a change to the radio or to
-    // pacing. See journal/seeded-simulation.md.
+    // pacing. See journal/decisions/testing/seeded-simulation.md.
     @Option(names = "--rough", description = "Play only crowded cells, wide and shared rules, bursts and long outages.")
     private boolean rough;
 
     // Plays more seeds in the same time; how many more was not measured. It is off because most failures are in rough
     // seeds, and its result says nothing of them. Turn it on to hunt for rare faults of the commit protocol. See
-    // journal/changed-checks.md.
+    // journal/decisions/testing/changed-checks.md.
     @Option(
             names = "--skip-rough",
             description = "Leave out the rough seeds, which are every 41st and take the longest.")
@@ -77,7 +77,7 @@ public final class SoakCommand implements Callable<Integer> {
 
     // Gives what 'rouse conform' replays. It is off because traces are large, and kept in memory until the run ends.
     // Turn it on
-    // to check a port of the firmware. See journal/chip-image.md.
+    // to check a port of the firmware. See journal/decisions/devices/chip-image.md.
     @Option(
             names = "--traces",
             paramLabel = "DIR",

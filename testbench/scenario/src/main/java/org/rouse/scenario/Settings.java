@@ -38,7 +38,7 @@ public record Settings(
         // Gains a channel on which frames collide, as on a real radio: under 0.1.0 the campus had 96.7 to 97.9% of its
         // firings
         // within 1 s, where the queue had 99.99% or more. It is off because the targets are stated for the queue. Turn
-        // it on to judge a change to the radio, or a real site. See journal/contended-radio.md.
+        // it on to judge a change to the radio, or a real site. See journal/decisions/radio/contended-radio.md.
         /** By IEEE 802.15.4's unslotted CSMA-CA. */
         CSMA
     }

@@ -2,7 +2,7 @@ package org.rouse.simulation;
 
 /**
  * What a simulated node is charged for its work. A stopwatch would make runs differ, so the work is counted instead: the tasks that it runs, the
- * messages that it sends and reads, and their bytes, which grow with the samples, parts and facts in them. journal/processor-model.md has the
+ * messages that it sends and reads, and their bytes, which grow with the samples, parts and facts in them. journal/decisions/testing/processor-model.md has the
  * real runs that the prices come from.
  *
  * @param wakeUs for being woken, and finding its caches cold. A node that is behind never sleeps, and so does the same work for less

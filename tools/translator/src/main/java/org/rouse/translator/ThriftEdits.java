@@ -3,7 +3,7 @@ package org.rouse.translator;
 import java.util.List;
 import java.util.Map;
 
-/** Edits that only make the image smaller or faster. journal/chip-image.md has the gain of each. */
+/** Edits that only make the image smaller or faster. journal/decisions/devices/chip-image.md has the gain of each. */
 final class ThriftEdits {
     private static final Map<String, String> ITEM_TYPES =
             Map.of("Short", "int16_t", "Int", "int32_t", "Long", "int64_t");

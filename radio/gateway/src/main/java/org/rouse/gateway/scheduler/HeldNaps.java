@@ -8,7 +8,7 @@ import org.rouse.messages.proto.PointSpec;
 
 /**
  * Lets the devices of a later stage sleep for as long as their commit cannot come: the acknowledgement from above must go up, and the leader
- * must decide. Their naps share the frame of the commit above. See journal/stage-radio.md.
+ * must decide. Their naps share the frame of the commit above. See journal/decisions/holds-and-stages/stage-radio.md.
  */
 final class HeldNaps {
     /** A nap costs a waking, and its bytes delay the commit above. */

@@ -6,7 +6,7 @@ import org.rouse.wire.Downlink;
 
 /**
  * How to get the acknowledgement that a later stage or a client waits for. It comes at once and in copies. The commit is repeated whenever it could
- * have come and has not, which takes less airtime than blind copies do, and soon the device is called too. See journal/stage-radio.md.
+ * have come and has not, which takes less airtime than blind copies do, and soon the device is called too. See journal/decisions/holds-and-stages/stage-radio.md.
  */
 final class PromptAck {
     /** The copies of more devices than this would queue behind each other for longer than a poll takes. */

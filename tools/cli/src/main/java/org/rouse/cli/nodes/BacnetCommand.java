@@ -36,7 +36,7 @@ public final class BacnetCommand implements Callable<Integer> {
 
     // Lets a front end hold the points that the site opens. Nobody may by default, because BACnet has no authentication
     // and an address can be forged.
-    // List the front end once its network is closed to others. See journal/bacnet-server.md.
+    // List the front end once its network is closed to others. See journal/decisions/wired-equipment/bacnet-server.md.
     @Option(
             names = "--writer",
             paramLabel = "IP",

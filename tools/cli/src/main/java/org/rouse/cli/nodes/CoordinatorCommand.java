@@ -74,7 +74,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
 
     // Gains a shard that serves again after its majority is lost for good; the time gained was not measured. It is off
     // because it loses the commits that only those members had. Turn it on for one start, when they cannot be replaced
-    // and are not serving behind a partition. See journal/bug-force-wipes-healthy-shard.md.
+    // and are not serving behind a partition. See journal/mended-bugs/backups-and-recovery/force-wipes-healthy-shard.md.
     @Option(
             names = "--force-recovery",
             description =
@@ -111,7 +111,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 new Threads(UnaryOperator.identity()),
                 // ROUSE_STOP_ON_ERROR makes an internal error stop the node, so that a check cannot miss it. The gain
                 // was not measured. It is off because one bad input would then stop each leader in turn. Turn it on in
-                // tests only. See journal/bug-one-error-stops-every-leader.md.
+                // tests only. See journal/mended-bugs/replication-and-overload/one-error-stops-every-leader.md.
                 System.getenv("ROUSE_STOP_ON_ERROR") == null ? CoordinatorShell.inService() : CoordinatorShell::halt);
         shell.handOverAtExit();
         output.result(

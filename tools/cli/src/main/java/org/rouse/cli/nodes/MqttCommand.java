@@ -25,7 +25,7 @@ public final class MqttCommand implements Callable<Integer> {
 
     // Lets programs that speak only MQTT send transactions. The gain was not measured. It is off because whoever may
     // publish on that topic then acts with the bridge's token. Turn it on once the broker limits the topic and the
-    // bridge has a token of its own. See journal/console.md, "The bridge".
+    // bridge has a token of its own. See journal/decisions/interfaces/console.md, "The bridge".
     @Option(
             names = "--accept-transactions",
             description =

@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 public final class ProtocolOption {
     // `textbook` gives the baseline that the default is measured against, and gains nothing in service: at the campus
     // peak it served 64.5% of firings within 1 s, against 98.97%. So it is off. Turn it on only to compare. See
-    // journal/baseline.md.
+    // journal/decisions/background/baseline.md.
     @Option(
             names = "--protocol",
             paramLabel = "NAME",

@@ -28,13 +28,13 @@ public final class RestoreCommand implements Callable<Integer> {
 
     // Lets a restore replace a cluster that has a site. The gain was not measured. It is off because everything since
     // the backup is lost. Turn it on when that cluster's state is to be given up. See
-    // journal/new-epochs-and-backups.md.
+    // journal/decisions/replication/new-epochs-and-backups.md.
     @Option(names = "--yes", description = "Needed if the cluster has a site: its bags are lost and its rules stop.")
     private boolean yes;
 
     // Lets a backup from before cluster version 5 be restored though it uses then. The gain was not measured. It is off
     // because stages that were waiting move at once at the resume. Turn it on when there is no newer backup, and check
-    // the outputs first. See journal/bug-old-backup-runs-stages-at-once.md.
+    // the outputs first. See journal/mended-bugs/backups-and-recovery/old-backup-runs-stages-at-once.md.
     @Option(
             names = "--stages-at-once",
             description = "Accept an old backup whose waiting stages will not keep their order.")

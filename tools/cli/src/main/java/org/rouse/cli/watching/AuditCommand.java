@@ -61,7 +61,7 @@ public final class AuditCommand implements Callable<Integer> {
 
     // Gives rows that a spreadsheet opens. It is off because the default reads better in a terminal; turn it on for a
     // surveyor.
-    // No gain was measured. See journal/audit-and-trends.md.
+    // No gain was measured. See journal/decisions/alarms-and-records/audit-and-trends.md.
     @Option(names = "--csv", description = "Print a table for a spreadsheet.")
     private boolean csv;
 

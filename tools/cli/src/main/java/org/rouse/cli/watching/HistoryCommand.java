@@ -52,7 +52,7 @@ public final class HistoryCommand implements Callable<Integer> {
     private @Nullable Integer given;
 
     // Gives rows that a spreadsheet opens. It is off because the default reads better in a terminal; turn it on for an
-    // audit. No gain was measured. See journal/audit-trail.md.
+    // audit. No gain was measured. See journal/decisions/alarms-and-records/audit-trail.md.
     @Option(names = "--csv", description = "Print a table for a spreadsheet.")
     private boolean csv;
 

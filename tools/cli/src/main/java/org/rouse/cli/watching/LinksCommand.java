@@ -33,7 +33,7 @@ public final class LinksCommand implements Callable<Integer> {
     private int limit;
 
     // Gives rows that a spreadsheet opens. It is off because the default reads better in a terminal; turn it on for a
-    // work order. No gain was measured. See journal/console-operations.md.
+    // work order. No gain was measured. See journal/decisions/interfaces/console-operations.md.
     @Option(names = "--csv", description = "Print a table for a spreadsheet.")
     private boolean csv;
 

@@ -29,7 +29,7 @@ public final class StatusCommand implements Callable<Integer> {
 
     // Shows which unit and firmware each device has. It is off because a campus has 40,000 rows of it; turn it on when
     // commissioning or upgrading. It changes only the output, so no gain was measured. See
-    // journal/bug-small-false-answers.md.
+    // journal/mended-bugs/interfaces/small-false-answers.md.
     @Option(names = "--devices", description = "List each device instead, with its hardware id and radio protocol.")
     private boolean devices;
 
