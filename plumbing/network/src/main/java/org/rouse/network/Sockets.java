@@ -31,7 +31,8 @@ final class Sockets extends AbstractScheduledEventExecutor implements IoEventLoo
 
     static {
         // Netty's search for leaked buffers fills in a stack trace for every 128th, about 1% of a gateway's time.
-        // If direct memory grows, turn it on with -Dio.netty.leakDetection.level=simple. See journal/decisions/processor-time/gateway-time.md.
+        // If direct memory grows, turn it on with -Dio.netty.leakDetection.level=simple. See
+        // journal/decisions/processor-time/gateway-time.md.
         if (System.getProperty("io.netty.leakDetection.level") == null) {
             ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         }

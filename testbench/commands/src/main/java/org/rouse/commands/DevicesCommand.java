@@ -86,7 +86,8 @@ public final class DevicesCommand implements Callable<Integer> {
     private boolean play;
 
     // Gives a witness of what the hardware did. It is off because a large site prints thousands of lines a second; turn
-    // it on to follow a few devices, or in a check. The gain was not measured. See journal/decisions/testing/independent-check.md.
+    // it on to follow a few devices, or in a check. The gain was not measured. See
+    // journal/decisions/testing/independent-check.md.
     @Option(names = "--show", description = "Print each sample, lock and action.")
     private boolean show;
 

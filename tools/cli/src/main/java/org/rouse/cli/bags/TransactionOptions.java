@@ -47,7 +47,8 @@ final class TransactionOptions {
 
     // Makes the exit code say whether the devices acted, and not only that they will. The gain was not measured. It is
     // off because a commit is final without it, and a part stays pending for as long as its device is away. Turn it on
-    // when the next step needs the output to have moved. See journal/mended-bugs/interfaces/wait-reports-commit-as-unknown.md.
+    // when the next step needs the output to have moved. See
+    // journal/mended-bugs/interfaces/wait-reports-commit-as-unknown.md.
     @Option(names = "--wait", order = 103, description = "After a commit, wait until no part is pending.")
     private boolean waiting;
 

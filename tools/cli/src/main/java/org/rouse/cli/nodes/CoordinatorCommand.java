@@ -74,7 +74,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
 
     // Gains a shard that serves again after its majority is lost for good; the time gained was not measured. It is off
     // because it loses the commits that only those members had. Turn it on for one start, when they cannot be replaced
-    // and are not serving behind a partition. See journal/mended-bugs/backups-and-recovery/force-wipes-healthy-shard.md.
+    // and are not serving behind a partition. See
+    // journal/mended-bugs/backups-and-recovery/force-wipes-healthy-shard.md.
     @Option(
             names = "--force-recovery",
             description =

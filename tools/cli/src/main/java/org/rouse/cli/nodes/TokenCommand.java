@@ -40,7 +40,8 @@ public final class TokenCommand {
                                     "After a time such as 8h or 90d, or at one such as 2027-03-01T08:00:00Z. Else never.")
                     @Nullable
                     String expires,
-            // Lets the token's transactions go ahead of all other work; journal/decisions/radio/right-of-way.md has the waits of rules
+            // Lets the token's transactions go ahead of all other work; journal/decisions/radio/right-of-way.md has the
+            // waits of rules
             // at that priority, and a client's were not measured. It is off because such a client can delay everyone
             // else. Turn it on for life-safety programs only.
             @Option(names = "--safety", description = "Let it use the priority safety.") boolean safety,

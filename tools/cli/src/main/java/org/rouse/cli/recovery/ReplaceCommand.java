@@ -30,7 +30,8 @@ public final class ReplaceCommand implements Callable<Integer> {
 
     // Lets a unit be shut out that a safety rule still hears, as a stolen one. It is off because the plant is then
     // unprotected
-    // until somebody visits. No gain was measured. See journal/mended-bugs/site-edits/replace-disarms-a-safety-rule-unasked.md.
+    // until somebody visits. No gain was measured. See
+    // journal/mended-bugs/site-edits/replace-disarms-a-safety-rule-unasked.md.
     @Option(
             names = "--disarm",
             split = ",",

@@ -25,7 +25,8 @@ public final class ResumeCommand implements Callable<Integer> {
 
     // Resumes although devices differ from the store, or have not answered. The gain was not measured. It is off
     // because those outputs then move to the store's values. Turn it on after reading `compare` and agreeing with it.
-    // See journal/decisions/replication/new-epochs-and-backups.md and journal/mended-bugs/backups-and-recovery/restore-drops-timed-hold.md.
+    // See journal/decisions/replication/new-epochs-and-backups.md and
+    // journal/mended-bugs/backups-and-recovery/restore-drops-timed-hold.md.
     @Option(names = "--yes", description = "Go ahead whatever the devices hold, without waiting for the comparison.")
     private boolean yes;
 

@@ -16,7 +16,8 @@ final class WaiverOptions {
     private boolean abandonsHolds;
 
     // Lets a safety rule be retired, or its device be changed before it is visited. It is off because the plant is then
-    // unprotected. Turn it on for the rules that `plan` lists. No gain was measured. See journal/decisions/site-edits/edits-that-do-harm.md.
+    // unprotected. Turn it on for the rules that `plan` lists. No gain was measured. See
+    // journal/decisions/site-edits/edits-that-do-harm.md.
     @Option(
             names = "--disarm",
             split = ",",
@@ -25,7 +26,8 @@ final class WaiverOptions {
     private List<String> disarm = new ArrayList<>();
 
     // Lets a bag go that is not empty. It is off because a rollback does not bring the tuples back. Turn it on for the
-    // bags that `plan` lists, once they are saved. No gain was measured. See journal/decisions/site-edits/edits-that-do-harm.md.
+    // bags that `plan` lists, once they are saved. No gain was measured. See
+    // journal/decisions/site-edits/edits-that-do-harm.md.
     @Option(
             names = "--drop-tuples",
             split = ",",
@@ -34,7 +36,8 @@ final class WaiverOptions {
     private List<String> dropTuples = new ArrayList<>();
 
     // Lets a rename through after which rules fire again. It is off because that can restart what a person has stopped.
-    // Turn it on to put mixed-up hardware ids right. No gain was measured. See journal/mended-bugs/site-edits/swapped-rooms-fire-again.md.
+    // Turn it on to put mixed-up hardware ids right. No gain was measured. See
+    // journal/mended-bugs/site-edits/swapped-rooms-fire-again.md.
     @Option(
             names = "--fire-again",
             description = "Go ahead even if renamed devices make rules fire again for the matches that stand.")

@@ -24,7 +24,8 @@ public final class Terminal {
     private CommandSpec command;
 
     // Gives output that a program can parse. It is off because people read the default; turn it on in scripts. It
-    // changes only the output, so no gain was measured. Its escaping is in journal/mended-bugs/interfaces/small-false-answers.md.
+    // changes only the output, so no gain was measured. Its escaping is in
+    // journal/mended-bugs/interfaces/small-false-answers.md.
     @Option(names = "--json", description = "Print the result as JSON.", order = 1_000)
     private boolean json;
 
