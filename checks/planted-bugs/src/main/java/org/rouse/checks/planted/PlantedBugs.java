@@ -1,5 +1,7 @@
 package org.rouse.checks.planted;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.collectingAndThen;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -10,12 +12,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 
 /** Shows that the named tests pass on the product as it is, and that with each bug one of them fails. */
@@ -32,15 +36,11 @@ public final class PlantedBugs {
             System.exit(2);
         }
         // One class a run: a whole module's tests outlast the time that a run is given.
-        Collection<List<TestName>> controls = bugs.stream()
+        Map<JavaClass, FutureTask<Boolean>> controls = bugs.stream()
                 .flatMap(bug -> bug.catchers().stream())
                 .distinct()
-                .collect(groupingBy(TestName::owner, LinkedHashMap::new, toList()))
-                .values();
-        if (successes(controls.stream().map(PlantedBugs::control).toList()) < controls.size()) {
-            System.exit(1);
-        }
-        int caught = successes(bugs.stream().map(PlantedBugs::trial).toList());
+                .collect(groupingBy(TestName::owner, collectingAndThen(toList(), PlantedBugs::control)));
+        int caught = successes(bugs.stream().map(bug -> trial(bug, controls)).toList());
         System.out.println(caught + " of " + bugs.size() + " planted bugs were caught.");
         System.exit(caught == bugs.size() ? 0 : 1);
     }
@@ -56,8 +56,9 @@ public final class PlantedBugs {
         return bugs;
     }
 
-    private static Callable<Boolean> control(List<TestName> tests) {
-        return () -> {
+    /** Whether the tests pass with no bug planted. The first trial that needs to know runs it. */
+    private static FutureTask<Boolean> control(List<TestName> tests) {
+        return new FutureTask<>(() -> {
             Optional<String> failure;
             try (PatchedClasses patchedClasses = new PatchedClasses()) {
                 failure = patchedClasses.firstFailure(tests);
@@ -66,13 +67,21 @@ public final class PlantedBugs {
             }
             failure.ifPresent(why -> System.out.println("FAILS WITH NO BUG PLANTED: " + why));
             return failure.isEmpty();
-        };
+        });
     }
 
-    private static Callable<Boolean> trial(Bug bug) {
+    private static Callable<Boolean> trial(Bug bug, Map<JavaClass, FutureTask<Boolean>> controls) {
         return () -> {
             try (PatchedClasses patchedClasses = new PatchedClasses()) {
                 patchedClasses.plant(bug);
+                for (TestName test : bug.catchers()) {
+                    FutureTask<Boolean> control = requireNonNull(controls.get(test.owner()));
+                    control.run();
+                    if (!control.get()) {
+                        System.out.println("NOT TRIED " + bug.name() + ": " + test.owner().name() + " fails without it");
+                        return false;
+                    }
+                }
                 for (List<TestName> tests : byModule(bug.catchers().stream())) {
                     String failure = patchedClasses.firstFailure(tests).orElse(null);
                     if (failure != null) {
