@@ -39,6 +39,7 @@
     <module>testbench/scenario</module>
     <module>testbench/record</module>
     <module>testbench/hardware</module>
+    <module>testbench/textbook</module>
     <module>testbench/verification</module>
     <module>testbench/simulation</module>
     <module>testbench/sequences</module>
@@ -275,6 +276,11 @@
       <dependency>
         <groupId>org.rouse.testbench</groupId>
         <artifactId>rouse-record</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rouse.testbench</groupId>
+        <artifactId>rouse-textbook</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -9,7 +9,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>rouse-gateway</artifactId>
-  <description>The gateway and its radio schedulers</description>
+  <description>The gateway and its radio scheduler</description>
   <properties>
     <tests.concurrent>true</tests.concurrent>
   </properties>
@@ -40,4 +40,23 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <!-- The tests also run under the textbook policy. Its module depends on this one, so they take its sources. -->
+              <compileSourceRoots>
+                <root>${project.build.testSourceDirectory}</root>
+                <root>${project.basedir}/../../testbench/textbook/src/main/java</root>
+              </compileSourceRoots>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

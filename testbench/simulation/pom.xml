@@ -33,6 +33,10 @@
     </dependency>
     <dependency>
       <groupId>org.rouse.testbench</groupId>
+      <artifactId>rouse-textbook</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.rouse.testbench</groupId>
       <artifactId>rouse-verification</artifactId>
     </dependency>
     <dependency>

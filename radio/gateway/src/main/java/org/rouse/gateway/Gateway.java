@@ -7,13 +7,11 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.rouse.gateway.cell.Cell;
-import org.rouse.gateway.scheduler.Scheduler;
 import org.rouse.gateway.scheduler.Tuning;
 import org.rouse.gateway.shards.Directory;
 import org.rouse.gateway.shards.DirectoryMemory;
 import org.rouse.gateway.shards.HighWaterMarks;
 import org.rouse.gateway.shards.Session;
-import org.rouse.gateway.textbook.Textbook;
 import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.messages.proto.ShardMembers;
 import org.rouse.messages.proto.ToGateway;
@@ -79,10 +77,8 @@ public final class Gateway {
         if (cells.containsKey(cell)) {
             throw new IllegalArgumentException("gateway " + transport.self() + " already has a radio for " + cell);
         }
-        Cell attached = new Cell(cell, loop, random, radio, secret, air -> switch (protocol) {
-            case WAKE_AWARE -> new Scheduler(loop, air, tuning);
-            case TEXTBOOK -> new Textbook(loop, air);
-        });
+        Cell attached = new Cell(
+                cell, loop, random, radio, secret, air -> protocol.policies().create(loop, air, tuning));
         cells.put(cell, new Attached(attached, new TreeMap<>()));
         follow(directory.current());
     }

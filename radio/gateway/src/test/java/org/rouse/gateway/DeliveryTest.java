@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.rouse.gateway.ToyShard.Transaction;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
@@ -31,7 +31,7 @@ class DeliveryTest {
     private static final Link NEAR = new Link(1, 0.1);
 
     @ParameterizedTest
-    @EnumSource
+    @MethodSource("org.rouse.textbook.Protocols#all")
     void onTheWorstPathWithRepeatsAndLateFramesEveryPartActsOnceInOrderAndNobodyIsCalledSilent(Protocol protocol) {
         var radio = new Settings.Radio(Duration.ZERO, Duration.ofMillis(12), 0.05, 0.05);
         var devices = IntStream.range(0, 3)
@@ -53,7 +53,7 @@ class DeliveryTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @MethodSource("org.rouse.textbook.Protocols#all")
     void aDeadDeviceIsCalledSilentAndThenReachableWhenItIsBack(Protocol protocol) {
         TestCell cell = TestCell.ofActuators(protocol, 2, WORST);
         ToyShard.Device dead = cell.shard.device("a0");
@@ -68,7 +68,7 @@ class DeliveryTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @MethodSource("org.rouse.textbook.Protocols#all")
     void aDeviceWhoseRepliesAreLostStaysInsideItsAllowanceWhileItIsProbed(Protocol protocol) {
         TestCell cell = TestCell.ofActuators(protocol, 1, NEAR);
         cell.unheard.add(HardwareId.of("a0"));
@@ -84,7 +84,7 @@ class DeliveryTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @MethodSource("org.rouse.textbook.Protocols#all")
     void aDeviceThatLosesPowerAfterItsVoteActsWhenItIsBack(Protocol protocol) {
         TestCell cell = TestCell.ofActuators(protocol, 1, WORST);
         Transaction transaction = cell.command(0, 1, 1);
@@ -99,7 +99,7 @@ class DeliveryTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @MethodSource("org.rouse.textbook.Protocols#all")
     void aDeviceWithoutAWakeReceiverIsMetInItsWindowAndThenAnswersQuickly(Protocol protocol) {
         var devices = List.of(device("a0", Role.ACTUATOR, NEAR, false));
         TestCell cell = new TestCell(protocol, 1, Settings.Radio.DEFAULT, devices);
@@ -132,7 +132,7 @@ class DeliveryTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @MethodSource("org.rouse.textbook.Protocols#all")
     void aPartLongerThanAFrameGoesInPiecesAndOneThatNoDeviceCouldHoldIsRefused(Protocol protocol) {
         TestCell cell = TestCell.ofActuators(protocol, 1, new Link(2, 0.2));
         var put = op(Verb.PUT, 1_000_000);
@@ -144,7 +144,7 @@ class DeliveryTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @MethodSource("org.rouse.textbook.Protocols#all")
     void aWipedDeviceJoinsAgainAndIsCommanded(Protocol protocol) {
         TestCell cell = TestCell.ofActuators(protocol, 1, WORST);
         cell.fault("a0", Action.WIPE, true);

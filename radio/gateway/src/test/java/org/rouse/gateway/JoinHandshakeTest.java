@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.rouse.gateway.TestCell.Installed;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordLine;
@@ -121,7 +121,7 @@ class JoinHandshakeTest {
     }
 
     @ParameterizedTest
-    @EnumSource(Protocol.class)
+    @MethodSource("org.rouse.textbook.Protocols#all")
     void lateFramesOfAnEarlierLifeDoNotHideADeviceThatHearsNoCalls(Protocol protocol) {
         Installed fan = TestCell.device("a0", Point.Role.ACTUATOR, new Link(1, 0), false, Duration.ofSeconds(1));
         TestCell small = new TestCell(protocol, 1, Settings.Radio.DEFAULT, List.of(fan));

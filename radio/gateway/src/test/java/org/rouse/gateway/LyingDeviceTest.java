@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Link;
 import org.rouse.tuples.Value;
@@ -25,7 +25,7 @@ class LyingDeviceTest {
     private final SplittableRandom random = new SplittableRandom(1);
 
     @ParameterizedTest
-    @EnumSource
+    @MethodSource("org.rouse.textbook.Protocols#all")
     void extremeNumbersFromOneDeviceDoNotStopItsCell(Protocol protocol) {
         TestCell cell = TestCell.ofActuators(protocol, 2, new Link(1, 0));
         cell.fault("a0", Fault.Action.KILL, true);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.gateway.TestCell.SECOND;
 
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.Link;
@@ -16,7 +16,7 @@ class MixedFirmwareTest {
     private static final long OLDER = HardwareId.of("a1");
 
     @ParameterizedTest
-    @EnumSource
+    @MethodSource("org.rouse.textbook.Protocols#all")
     void oneTransactionMovesDevicesOfBothVersionsBeforeAndAfterTheLastGetsNewFirmware(Protocol protocol) {
         TestCell cell = mixed(protocol);
         for (int value = 1; value <= 10; value++) {
@@ -44,7 +44,7 @@ class MixedFirmwareTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @MethodSource("org.rouse.textbook.Protocols#all")
     void bothVersionsAreToldAStagesAgeAndSayWhenTheirPartsBegan(Protocol protocol) {
         TestCell cell = mixed(protocol);
         cell.shard.timesCommits = true;

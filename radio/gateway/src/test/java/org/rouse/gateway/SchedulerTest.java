@@ -28,6 +28,7 @@ import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
 import org.rouse.scenario.Stimulus;
 import org.rouse.site.Point.Role;
+import org.rouse.textbook.Protocols;
 import org.rouse.tuples.Value;
 import org.rouse.wire.HardwareId;
 import org.rouse.wire.WakeAddress;
@@ -38,7 +39,7 @@ class SchedulerTest {
     @Test
     void aRoomCostsLessTimeAndChargeThanUnderTheTextbook() {
         double[] ours = roomCosts(Protocol.WAKE_AWARE);
-        double[] textbook = roomCosts(Protocol.TEXTBOOK);
+        double[] textbook = roomCosts(Protocols.TEXTBOOK);
         for (int cost = 0; cost < ours.length; cost++) {
             assertThat(ours[cost]).isLessThan(0.8 * textbook[cost]);
         }

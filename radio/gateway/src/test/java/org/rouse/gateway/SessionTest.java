@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.rouse.gateway.ToyShard.Transaction;
 import org.rouse.messages.proto.ToGateway;
 import org.rouse.messages.proto.Vote;
@@ -19,6 +19,7 @@ import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
 import org.rouse.scenario.Stimulus;
 import org.rouse.site.Point.Role;
+import org.rouse.textbook.Protocols;
 import org.rouse.tuples.Value;
 import org.rouse.wire.HardwareId;
 
@@ -27,7 +28,7 @@ class SessionTest {
     private static final Link PERFECT = new Link(1, 0);
 
     @ParameterizedTest
-    @EnumSource
+    @MethodSource("org.rouse.textbook.Protocols#all")
     void locksThatANewLeadersFloorHasPassedEndWithinSeconds(Protocol protocol) {
         TestCell cell = TestCell.ofActuators(protocol, 15, LINK);
         lockAll(cell);
@@ -38,7 +39,7 @@ class SessionTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @MethodSource("org.rouse.textbook.Protocols#all")
     void theBackupDeliversWhatTheDeadGatewayLeftWithNoNewJoin(Protocol protocol) {
         TestCell cell = TestCell.ofActuators(protocol, 15, LINK);
         cell.startGateway("backup");
@@ -87,7 +88,7 @@ class SessionTest {
 
     @Test
     void theTextbookAnswersADeviceThatAsksForAnOverdueCommitWithACopyForEachHop() {
-        TestCell cell = TestCell.ofActuators(Protocol.TEXTBOOK, 1, new Link(3, 0));
+        TestCell cell = TestCell.ofActuators(Protocols.TEXTBOOK, 1, new Link(3, 0));
         Transaction transaction = lockAll(cell);
         cell.unheard.add(HardwareId.of("a0", 1));
         cell.runUntil(() -> !cell.withheld.isEmpty(), 2 * SECOND);
@@ -155,7 +156,7 @@ class SessionTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @MethodSource("org.rouse.textbook.Protocols#all")
     void withoutALeaderForThreeSecondsTheRadioFallsSilent(Protocol protocol) {
         TestCell cell = TestCell.ofActuators(protocol, 1, PERFECT);
         cell.fault("a0", Action.KILL, true);

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.rouse.cli.nodes.ProtocolOption;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Terminal;
 import org.rouse.launch.hosts.Hosts;

@@ -3,7 +3,6 @@ package org.rouse.commands;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.rouse.cli.nodes.ProtocolOption;
 import org.rouse.cli.terminal.Terminal;
 import org.rouse.launch.run.Runner;
 import picocli.CommandLine.Command;

@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.rouse.cli.nodes.ProtocolOption;
 import org.rouse.cli.terminal.Terminal;
 import org.rouse.simulation.Simulation;
 import org.rouse.simulation.Traces;

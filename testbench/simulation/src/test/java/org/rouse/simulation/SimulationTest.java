@@ -13,7 +13,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.gateway.Protocol;
 import org.rouse.record.Attempt;
@@ -28,7 +28,7 @@ import org.rouse.verification.Verifier;
 
 class SimulationTest {
     @ParameterizedTest
-    @EnumSource(Protocol.class)
+    @MethodSource("org.rouse.textbook.Protocols#all")
     void withoutFaultsEachMatchCommitsAndEachClientIsAnswered(Protocol protocol, @TempDir Path folder)
             throws IOException {
         Scenario scenario = Scenarios.lab(folder, "", "");

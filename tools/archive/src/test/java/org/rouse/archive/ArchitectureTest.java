@@ -63,7 +63,8 @@ class ArchitectureTest {
             record: tuples
             hardware: device tether scenario record
             verification: scenario record
-            simulation: coordinator modbus bacnet mqttdevices hardware verification
+            textbook: gateway
+            simulation: coordinator modbus bacnet mqttdevices hardware textbook verification
             launch: node client simulation
             sequences: coordinator gateway hardware
             commands: cli launch sequences
@@ -85,7 +86,8 @@ class ArchitectureTest {
             "replication",
             "shard",
             "coordinator",
-            "hardware");
+            "hardware",
+            "textbook");
 
     /** Shells that live beside their interfaces. They are plugged in from outside, and no protocol class may name them. */
     private static final String REAL_DISK = "org.rouse.replication.disk.file";

@@ -78,7 +78,8 @@ public final class PlantedBugs {
                     FutureTask<Boolean> control = requireNonNull(controls.get(test.owner()));
                     control.run();
                     if (!control.get()) {
-                        System.out.println("NOT TRIED " + bug.name() + ": " + test.owner().name() + " fails without it");
+                        System.out.println(
+                                "NOT TRIED " + bug.name() + ": " + test.owner().name() + " fails without it");
                         return false;
                     }
                 }

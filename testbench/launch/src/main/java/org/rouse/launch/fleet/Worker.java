@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.rouse.gateway.Protocol;
 import org.rouse.launch.node.DeviceWatcher;
 import org.rouse.launch.proto.Allocated;
 import org.rouse.launch.proto.Briefing;
@@ -26,6 +25,7 @@ import org.rouse.node.Threads;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FileRecorder;
 import org.rouse.record.Recorder;
+import org.rouse.textbook.Protocols;
 
 /**
  * One process of a fleet. It obeys the runner that started it, over standard input and output. The end of its input
@@ -163,7 +163,7 @@ public final class Worker {
                         folders,
                         Layouts.coordinators(briefing.getLayout()),
                         cell -> Objects.requireNonNull(radios.get(cell), cell),
-                        Protocol.valueOf(briefing.getProtocol())),
+                        Protocols.named(briefing.getProtocol())),
                 threads);
         shell.isolate(briefing.getImpairment().getIsolated());
         return order -> {

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.rouse.gateway.Protocol;
 import org.rouse.launch.fleet.RunClock;
 import org.rouse.launch.node.DevicesShell;
 import org.rouse.launch.proto.Beat;
@@ -22,6 +21,7 @@ import org.rouse.record.RecordFolder;
 import org.rouse.record.Recorder;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
+import org.rouse.textbook.Protocols;
 import org.rouse.wire.CellSecret;
 
 /**
@@ -68,7 +68,7 @@ final class CellsShare {
                             folders,
                             share.hosts().coordinators(),
                             cell -> Objects.requireNonNull(places.get(cell)).address(),
-                            Protocol.valueOf(link.cue().getProtocol())),
+                            Protocols.named(link.cue().getProtocol())),
                     threads);
             progress.accept("hosting " + cells.size() + " cells with " + devices.deviceCount() + " devices");
             follow(link, devices);

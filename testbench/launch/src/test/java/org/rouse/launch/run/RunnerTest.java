@@ -25,6 +25,7 @@ import org.rouse.record.Outcome;
 import org.rouse.record.RecordFolder;
 import org.rouse.record.RecordLine;
 import org.rouse.record.RunRecord;
+import org.rouse.textbook.Protocols;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 import org.rouse.verification.report.Report;
@@ -101,7 +102,7 @@ class RunnerTest {
         Path scenario = TwoCoreScenario.write(folder.resolve("scenario"), 60);
 
         assertThatThrownBy(() ->
-                        Runner.run(scenario, folder.resolve("out"), Protocol.TEXTBOOK, line -> ProcessHandle.current()
+                        Runner.run(scenario, folder.resolve("out"), Protocols.TEXTBOOK, line -> ProcessHandle.current()
                                 .children()
                                 .filter(child ->
                                         child.info().commandLine().orElse("").contains("devices-2"))

@@ -2,7 +2,6 @@ package org.rouse.simulation.play;
 
 import java.time.Duration;
 import java.util.Iterator;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.rouse.gateway.Protocol;
@@ -63,7 +62,7 @@ public final class Play {
     /** How the record names this run: "run" or "sim", and the radio protocol. */
     public record Label(String mode, String protocol) {
         public static Label of(String mode, Protocol protocol) {
-            return new Label(mode, protocol.name().toLowerCase(Locale.ROOT).replace('_', '-'));
+            return new Label(mode, protocol.name());
         }
     }
 

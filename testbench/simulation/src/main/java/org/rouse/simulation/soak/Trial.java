@@ -21,6 +21,7 @@ import org.rouse.simulation.Simulation;
 import org.rouse.site.Site;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteLoader;
+import org.rouse.textbook.Protocols;
 
 /** All that one seed picks: some seconds of traffic and faults, and then a calm in which every device is probed. */
 record Trial(
@@ -67,7 +68,7 @@ record Trial(
         return new Trial(
                 new Scenario(files, site, settings, randomSite.links(), stimuli, requests),
                 new ResettingOperator(seed, Recovery::isProbe, healed.toNanos() / 1000),
-                dice.chance(0.2) ? Protocol.TEXTBOOK : Protocol.WAKE_AWARE,
+                dice.chance(0.2) ? Protocols.TEXTBOOK : Protocol.WAKE_AWARE,
                 dice.pick(SIZES),
                 ((Consumer<SimulatedCampus>) mischief::begin)
                         .andThen(operatorActions::begin)

@@ -10,6 +10,7 @@ import org.rouse.scenario.Scenario;
 import org.rouse.scenario.ScenarioFolder;
 import org.rouse.simulation.ResettingOperator;
 import org.rouse.simulation.Simulation;
+import org.rouse.textbook.Protocols;
 import org.rouse.verification.Verifier;
 
 /**
@@ -24,7 +25,7 @@ class ShrunkSeedsTest {
         for (long seed = 1; seed <= STREAMS; seed++) {
             Scenario scenario = load("budget-refuses-after-the-faults", seed);
             ResettingOperator operator = new ResettingOperator(seed, Recovery::isProbe, 0);
-            RunRecord record = Simulation.run(scenario, Protocol.TEXTBOOK, progress -> {}, operator::begin);
+            RunRecord record = Simulation.run(scenario, Protocols.TEXTBOOK, progress -> {}, operator::begin);
 
             assertThat(Recovery.doubts(scenario.site(), record)).isEmpty();
         }

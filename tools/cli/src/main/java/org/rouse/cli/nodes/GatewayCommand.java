@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Terminal;
+import org.rouse.gateway.Protocol;
 import org.rouse.node.Addresses;
 import org.rouse.node.ClusterFile;
 import org.rouse.node.ClusterWatch;
@@ -62,9 +63,6 @@ public final class GatewayCommand implements Callable<Integer> {
     private DeviceBrokerOptions broker;
 
     @Mixin
-    private ProtocolOption protocol;
-
-    @Mixin
     private Terminal output;
 
     @Override
@@ -75,7 +73,7 @@ public final class GatewayCommand implements Callable<Integer> {
                         credentials,
                         file.addresses(),
                         radios(),
-                        protocol.protocol(),
+                        Protocol.WAKE_AWARE,
                         data,
                         bacnet.access(),
                         broker.settings()),

@@ -1,12 +1,13 @@
-package org.rouse.cli.nodes;
+package org.rouse.commands;
 
 import org.rouse.cli.terminal.Exit;
 import org.rouse.gateway.Protocol;
+import org.rouse.textbook.Protocols;
 import picocli.CommandLine.Option;
 
 /** How gateways use their radio. */
 @SuppressWarnings("NullAway.Init")
-public final class ProtocolOption {
+final class ProtocolOption {
     // `textbook` gives the baseline that the default is measured against, and gains nothing in service: at the campus
     // peak it served 64.5% of firings within 1 s, against 98.97%. So it is off. Turn it on only to compare. See
     // journal/decisions/background/baseline.md.
@@ -17,11 +18,11 @@ public final class ProtocolOption {
             description = "The gateways' radio protocol: wake-aware (the default) or textbook.")
     private String name;
 
-    public Protocol protocol() {
-        return switch (name) {
-            case "wake-aware" -> Protocol.WAKE_AWARE;
-            case "textbook" -> Protocol.TEXTBOOK;
-            default -> throw Exit.badInput("--protocol must be wake-aware or textbook, not '" + name + "'");
-        };
+    Protocol protocol() {
+        try {
+            return Protocols.named(name);
+        } catch (IllegalArgumentException unknown) {
+            throw Exit.badInput("--protocol " + unknown.getMessage());
+        }
     }
 }

@@ -1,4 +1,4 @@
-package org.rouse.gateway.textbook;
+package org.rouse.textbook;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

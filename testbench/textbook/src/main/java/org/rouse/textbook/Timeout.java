@@ -1,4 +1,4 @@
-package org.rouse.gateway.textbook;
+package org.rouse.textbook;
 
 /** How long a cell's answers take for each hop, smoothed as TCP smooths its round trips. */
 final class Timeout {

@@ -1,5 +1,5 @@
 /** The textbook radio protocol: each device on its own. */
 @NullMarked
-package org.rouse.gateway.textbook;
+package org.rouse.textbook;
 
 import org.jspecify.annotations.NullMarked;

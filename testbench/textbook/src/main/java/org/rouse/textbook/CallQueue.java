@@ -1,4 +1,4 @@
-package org.rouse.gateway.textbook;
+package org.rouse.textbook;
 
 import java.util.ArrayDeque;
 import org.rouse.platform.Loop;
