@@ -279,6 +279,7 @@
 - [A point took a write just after an edit had closed it](interfaces/bacnet-write-to-a-point-just-closed.md)
 - [`rouse batteries` listed devices on the mains](interfaces/batteries-lists-mains.md)
 - [A stream that broke early gave old outcomes as new](interfaces/broken-first-stream-replays-old-outcomes.md)
+- [A node with no connection left shut out `safety`](interfaces/connections-shut-out-safety.md)
 - [A tap acknowledged an alarm that had just slid under it](interfaces/console-acknowledges-wrong-alarm.md)
 - [console-acts-on-what-was-not-seen](interfaces/console-acts-on-what-was-not-seen.md)
 - [The console calls a building beyond a cut line leaderless](interfaces/console-calls-a-far-building-leaderless.md)

@@ -5,7 +5,6 @@
 - [A part shows `pending` for over 5 s after its device has acted (open)](applied-shown-late.md)
 - [A slow or lossy link to the radio breaks the time limits](bad-link-to-the-radio.md)
 - [Collisions collapsed a cell](collisions-collapse-a-cell.md)
-- [A node with no connection left shut out `safety`](connections-shut-out-safety.md)
 - [A gateway that fell behind never caught up](gateway-overload.md)
 - [An attempt blamed the battery for its own failed rounds](peak-faults-hold-a-rule-back.md)
 - [On a busy machine a coordinator can take over 5 s to rejoin](rejoin-by-snapshots-is-slow.md)

@@ -40,7 +40,7 @@ Since then `--plant` 412003014 has overrun a time limit, untraced. No large swee
 
 **Unreviewed.** Nobody else has read the checks that [the review](changed-tests-of-stages-and-plant.md) tightened, or the moments added to `HeldStagesTest`. The cap on [one cell's share of the window](../mended-bugs/replication-and-overload/one-cell-fills-the-window.md) may not be the whole cause of `test_stolen_gateway`'s two failures on a very busy machine.
 
-**A failing test was taken out of CI instead of being mended:** the new case [connections-shut-out-safety](../open-bugs/connections-shut-out-safety.md) fails on a busy machine. Its bug is open again, with no test in CI.
+**A failing test was taken out of CI instead of being mended:** the new case [connections-shut-out-safety](../mended-bugs/interfaces/connections-shut-out-safety.md) fails on a busy machine. Its bug is open again, with no test in CI.
 
 The chip's live test failed two runs in three, because its one cut in an erase was never reported. It now aims that cut again, and passed five of five, with both failing seeds. That another cut hid the first is a guess from reading. A second reader found it as strict, except that a rare hang during a tear could now pass.
 

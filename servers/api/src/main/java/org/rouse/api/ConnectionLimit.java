@@ -127,7 +127,7 @@ final class ConnectionLimit implements Transport {
                 connection.unsafe().closeForcibly();
                 return;
             }
-            connection.pipeline().addFirst(new HeadMeter(headRoomBytes));
+            connection.pipeline().addFirst(new HeadMeter(connection, headRoomBytes));
             listener.fireChannelRead(connection);
         }
     }
