@@ -263,6 +263,7 @@
 - [A pump ran its time behind a closed valve](holds-and-stages/timed-holds-never-stand-together.md)
 - [A waiting command undid a safety put](holds-and-stages/waiting-command-undoes-safety-put.md)
 - [A rule that waited for a hold undid a safety command](holds-and-stages/waiting-rule-undoes-safety.md)
+- [A device that had lost its commands got a released hold back](holds-and-stages/wiped-device-gets-a-released-hold.md)
 
 ## Interfaces
 

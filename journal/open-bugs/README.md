@@ -20,4 +20,3 @@
 - [A waiting safety transaction could lose a tuple in another building](waiting-safety-loses-a-far-tuple.md)
 - [A wide read was neither served nor refused](wide-read-never-commits.md)
 - [With no wake-up receivers, a match that lasted two wake periods went unserved](windows-are-missed-in-a-busy-cell.md)
-- [A device that had lost its commands got a released hold back](wiped-device-gets-a-released-hold.md)

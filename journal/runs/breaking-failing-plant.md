@@ -7,7 +7,7 @@ Each case ran once, on a small site with no other load.
 
 | what | outcome |
 |---|---|
-| A wiped or replaced device, and BACnet or Modbus equipment that had restarted, got back a hold that had been released. | [Mended, but for one case](../open-bugs/wiped-device-gets-a-released-hold.md). |
+| A wiped or replaced device, and BACnet or Modbus equipment that had restarted, got back a hold that had been released. | [Mended, but for one case](../mended-bugs/holds-and-stages/wiped-device-gets-a-released-hold.md). |
 | A proof could not name its sensor by a label, so one rule for imported boxes could have no proof. | Mended. |
 | After an upgrade, `rouse devices` refused the site in force, since a `safety` rule did not say which events it keeps. | Mended. `rouse keys` still refuses such a folder, and says which line to add. |
 

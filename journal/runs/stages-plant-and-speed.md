@@ -4,7 +4,7 @@
 
 **Wrong answers.** The six that [were left](records-bad-days-and-the-chip.md) are mended. Sweeps and independent tests then found nine more, of which one is open.
 
-- [wiped-device-gets-a-released-hold](../open-bugs/wiped-device-gets-a-released-hold.md): a wiped radio device that is owed both a `release` and a new `hold` gets the old hold until they are delivered. It came with `if able`, and a fix is left to try.
+- [wiped-device-gets-a-released-hold](../mended-bugs/holds-and-stages/wiped-device-gets-a-released-hold.md): a wiped radio device that is owed both a `release` and a new `hold` gets the old hold until they are delivered. It came with `if able`, and a fix is left to try.
 - A command that an exempt rule overtakes from another building still waits while the rest of its commit stands. It is now owed, and no longer dropped.
 
 **[The health system got worse](health-system-with-held-stages.md), and nobody knows why.** One calm run lost 2.6% of the firings that could be verified, against 0.04% before, and failed `no-match-forgotten` once. Its hosts were slower, but the new intake and the kept threads are not cleared. Play both builds on the same machines before anything else.

@@ -26,7 +26,7 @@ is claimed, so the command has its place in the order, but it has no part and no
   and then expired would lose that release. A loop would repeat its command anyway, and can read `health`.
 - **Order of delivery.** A transaction has one priority, so a device's owed commands cannot go as one. In the order of their commits, an
   old `put 100` would open a damper for a moment before its smoke hold arrived. So holds go first, by priority, and releases last.
-- **A replaced or wiped unit** [is not given a released hold](../../open-bugs/wiped-device-gets-a-released-hold.md).
+- **A replaced or wiped unit** [is not given a released hold](../../mended-bugs/holds-and-stages/wiped-device-gets-a-released-hold.md).
 
 ## Out of service
 

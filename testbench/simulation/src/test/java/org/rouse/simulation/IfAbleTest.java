@@ -10,13 +10,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
@@ -25,9 +23,7 @@ import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.Urgency;
-import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine.Target;
-import org.rouse.record.RecordedOp;
 import org.rouse.replication.LogSizes;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.scenario.Stimulus;
@@ -170,82 +166,6 @@ class IfAbleTest {
 
         assertThat(site.moves("b1/damper")).doesNotContain("(\"open\", 60)");
         assertThat(site.holds()).isEmpty();
-    }
-
-    @Test
-    void aWipedDeviceDoesNotGetBackAHoldThatWasReleased() {
-        commit(MANUAL, "hold b1/damper (\"open\", 60)");
-        site.commit("hold b1/damper (\"open\", 20)");
-        site.pass(2);
-        kill("b1/damper");
-        commit(MANUAL, "release b1/damper (\"open\") if able");
-
-        assertThat(valuesAfterAWipe("b1/damper")).contains("(\"open\", 20)").doesNotContain("(\"open\", 60)");
-        assertThat(site.holds()).hasSize(1);
-        assertThat(site.alarms("b1", "left-out")).isEmpty();
-    }
-
-    @Test
-    void aWipedDeviceKeepsAReleasedHoldThatAnInterlockNeeds() {
-        site.apply(POINTS, INTERLOCK, Map.of());
-        site.commit("hold b1/fan (\"speed\", 80); then; put b1/damper (\"open\", 100)");
-        site.pass(2);
-        kill("b1/fan");
-        site.commit("release b1/fan (\"speed\") if able");
-
-        assertThat(valuesAfterAWipe("b1/fan")).contains("(\"speed\", 80)");
-        assertThat(site.holds()).hasSize(1);
-    }
-
-    @Test
-    void aWipedDeviceGoesStraightToAPutThatCameWithTheRelease() {
-        assertThat(valuesAfterAReleaseWith("put")).containsOnly("(\"open\", 30)");
-    }
-
-    @Test
-    @KnownBug(name = "wiped-device-gets-a-released-hold", failsWith = "(\"open\", 60)")
-    void aWipedDeviceThatIsOwedAHoldDoesNotGetBackAReleasedOne() {
-        assertThat(valuesAfterAReleaseWith("hold")).doesNotContain("(\"open\", 60)");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"", "; put b1/ward/fan-1 (\"speed\", 30) if able"})
-    void theChecksAcceptASnapshotThatHasCarriedOutARelease(String more, @TempDir Path folder) throws IOException {
-        String rules = """
-                rule on; when; get b1/ward/reader ("badge", 1); do; hold b1/ward/fan-1 ("speed", 60); end
-                rule off; when; get b1/ward/reader ("badge", 2); do; release b1/ward/fan-1 ("speed") as on if able%s; end
-                """.formatted(more);
-
-        Ward ward = new Ward(folder, rules, "1000,b1/ward/reader,badge,1\n6000,b1/ward/reader,badge,2\n", """
-                duration: 60s
-                faults: [{at: 4s, do: wipe, target: device b1/ward/fan-1, for: 25s}]
-                """);
-
-        assertThat(ward.commits("off").get(0).ops()).anyMatch(RecordedOp::isOwed);
-    }
-
-    private List<String> valuesAfterAReleaseWith(String verb) {
-        site.commit("hold b1/damper (\"open\", 60) as client:ann");
-        site.pass(2);
-        kill("b1/damper");
-        site.commit(
-                "release b1/damper (\"open\") as client:ann if able; " + verb + " b1/damper (\"open\", 30) if able");
-        return valuesAfterAWipe("b1/damper");
-    }
-
-    /** Those of its snapshot, and its moves since. */
-    private List<String> valuesAfterAWipe(String device) {
-        int before = site.moves(device).size();
-        site.wipe(device);
-        revive(device);
-        DeviceLine snapshot = site.lines(DeviceLine.Event.RESTORE)
-                .filter(line -> line.device().equals(device))
-                .reduce((earlier, later) -> later)
-                .orElseThrow();
-        return Stream.concat(
-                        snapshot.held().stream().map(entry -> entry.tuple().toString()),
-                        site.moves(device).stream().skip(before))
-                .toList();
     }
 
     @Test

@@ -167,6 +167,26 @@ class WiredInterlockTest {
         assertThat(pump.holding(1)).isEqualTo(30);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", " as client:bob"})
+    void aPumpThatRestartsIsWrittenOnlyTheHoldThatFollowedTheRelease(String owner) {
+        site.submit("b1", Urgency.NORMAL, "put b1/pump (\"percent\", 5); hold b1/pump (\"percent\", 80)");
+        site.pass(2);
+        pump.answers = false;
+        site.pass(15);
+        site.submit("b1", Urgency.NORMAL, "release b1/pump (\"percent\") if able");
+        site.submit("b1", Urgency.NORMAL, "hold b1/pump (\"percent\", 20)" + owner + " if able");
+        List<Integer> written = new ArrayList<>();
+        pump.afterWrite = () -> written.add(pump.holding(1));
+
+        restart(pump);
+        pump.answers = true;
+        site.pass(60);
+
+        assertThat(written).containsOnly(20);
+        assertThat(alarms()).isEmpty();
+    }
+
     @Test
     void aValveThatRestartsIsWrittenAReleasedHoldThatItsPumpNeeds() {
         site.submit("b1", Urgency.NORMAL, "hold b1/valve (\"percent\", 90); put b1/valve (\"percent\", 0) under holds");

@@ -20,13 +20,15 @@ import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Holding;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.Ops;
 import org.rouse.tuples.Value;
 
 /**
  * Starts the time of a long hold that came with a snapshot, and releases each when it is up. The device has mostly ended it and said
  * so already, but one that lost power has not. The release goes ahead of new work, and is tried until it commits or the hold
- * is replaced. An {@linkplain org.rouse.shard.state.OrphanHolds abandoned} hold whose owner is done is released in the same way.
+ * is replaced. An {@linkplain org.rouse.shard.state.OrphanHolds abandoned} hold whose owner is done is released in the same way,
+ * and so is one that a {@linkplain LeftOut left-out} {@code safety} put has ended.
  */
 public final class HoldEndings {
     private static final long LOOK_EVERY_US = 500_000;
@@ -72,7 +74,7 @@ public final class HoldEndings {
                 nextLookUs = endsUs > nowUs ? Math.min(nextLookUs, endsUs) : nextLookUs;
                 if (hold.getUndated() && device.hasTaken(hold)) {
                     context.log().recordLazily(ActuatorHolds.start(hold, nowUs));
-                } else if (hold.getOp().getToBeReleased() || (!ActuatorHolds.isBrief(hold) && endsUs <= nowUs)) {
+                } else if (isToBeReleasedNow(hold) || (!ActuatorHolds.isBrief(hold) && endsUs <= nowUs)) {
                     due.add(hold.getOp());
                     endings.computeIfAbsent(hold.getOp(), op -> new Ending(op, ActuatorHolds.point(hold)))
                             .tryIfDue(device);
@@ -80,6 +82,12 @@ public final class HoldEndings {
             }
         }
         endings.keySet().retainAll(due);
+    }
+
+    /** What is owed comes first, or the release would uncover a value that has been replaced. */
+    private boolean isToBeReleasedNow(Holding hold) {
+        return hold.getOp().getToBeReleased()
+                && !LeftOut.isOwedTo(context.state(), hold.getOp().getBag(), ActuatorHolds.point(hold));
     }
 
     private final class Ending implements TransactionSpec.Owner {

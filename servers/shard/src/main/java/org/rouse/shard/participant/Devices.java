@@ -37,6 +37,7 @@ import org.rouse.shard.state.ConfigurationCheck;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.JoinSnapshots;
 import org.rouse.shard.state.LastingEvents;
+import org.rouse.shard.state.ReleasedHolds;
 import org.rouse.shard.state.SkippedReadings;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
@@ -246,6 +247,7 @@ public final class Devices implements Cells.Listener {
             if (!claims.parts(device.getName()).isEmpty()
                     || (!state.fits() && state.pendingCount() > 0)
                     || waits
+                    || ReleasedHolds.keepFromJoining(context.state(), device.getName())
                     || !mayJoin(device)) {
                 return;
             }

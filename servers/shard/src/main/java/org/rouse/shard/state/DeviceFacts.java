@@ -64,9 +64,7 @@ final class DeviceFacts {
         } else if (device.fits()) {
             state.staged.joining(name);
             JoinSnapshots.takeInPending(device);
-            if (device.joinedBlind) {
-                ReleasedHolds.leaveOutOfSnapshot(state, name);
-            }
+            ReleasedHolds.leaveOutOfSnapshot(state, name);
             JoinSnapshots.conform(state, name);
         }
         interruptHolds(state, name, false);

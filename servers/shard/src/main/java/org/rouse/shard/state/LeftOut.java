@@ -121,6 +121,7 @@ public final class LeftOut {
                 state.staged.written(op, left, txn, follows);
                 if (urgency == Urgency.SAFETY) {
                     afterSafetyCommand(state, op, former.getSafetyRule(), txn, follows);
+                    endLowerHolds(state, op);
                     endsOfWaitingHolds(state, op).forEach(release -> state.staged.written(release, left, txn, follows));
                 }
             }
@@ -155,6 +156,20 @@ public final class LeftOut {
                                             && part.getSafetyRule().equals(rule)),
                     txn);
         }
+    }
+
+    /** Its delivery would release them, but a reset may take its place before that. */
+    private static void endLowerHolds(ShardState state, Op command) {
+        if (command.getVerb() == Verb.PUT) {
+            state.device(command.getBag()).change(Ops.point(command), LoggedOutput::withLesserHoldsToBeReleased);
+        }
+    }
+
+    /** Whether the output has yet to be given any left-out command. */
+    public static boolean isOwedTo(ShardState state, String device, String point) {
+        return Lists.any(
+                owedTo(state, device),
+                part -> Lists.any(part.getOpsList(), op -> Ops.point(op).equals(point)));
     }
 
     /** A left-out {@code safety} put has no releases until it is delivered. The lower holds that wait after {@code then} must end now. */

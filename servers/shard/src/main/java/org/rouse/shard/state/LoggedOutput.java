@@ -13,6 +13,7 @@ import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.SafetyCommand;
 import org.rouse.messages.proto.TupleData;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
 import org.rouse.shard.proto.DeviceImage;
 import org.rouse.shard.proto.Holding;
@@ -119,6 +120,15 @@ public record LoggedOutput(String point, List<Holding> holds, List<SafetyCommand
                 .setSinceSteadyUs(steadyUs)
                 .setUndated(op.getLastsMs() > 0 && (wired || !HoldTerms.isBrief(op.getLastsMs())));
         return op.getVerb() == Verb.HOLD ? rest.withHolds(Lists.concat(rest.holds, List.of(made.build()))) : rest;
+    }
+
+    /** A brief hold is its device's to end. */
+    LoggedOutput withLesserHoldsToBeReleased() {
+        return mapHolds(hold -> hold.getOp().getPriority() == Urgency.SAFETY || ActuatorHolds.isBrief(hold)
+                ? hold
+                : hold.toBuilder()
+                        .setOp(hold.getOp().toBuilder().setToBeReleased(true))
+                        .build());
     }
 
     /** After a boot or a join. The brief holds of some parts go on, such as those that are still pending. */

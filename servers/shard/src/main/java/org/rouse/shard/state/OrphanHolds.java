@@ -37,7 +37,8 @@ public final class OrphanHolds {
                         ? hold.toBuilder()
                                 .setOp(hold.getOp().toBuilder()
                                         .setAbandoned(true)
-                                        .setToBeReleased(isDone(hold.getOp().getOwner(), state, old, before)))
+                                        .setToBeReleased(hold.getOp().getToBeReleased()
+                                                || isDone(hold.getOp().getOwner(), state, old, before)))
                                 .build()
                         : hold));
     }

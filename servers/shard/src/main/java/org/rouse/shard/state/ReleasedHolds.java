@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.WrittenValues;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Verb;
+import org.rouse.rules.AbleLines;
+import org.rouse.rules.Fitness;
 import org.rouse.shard.proto.Holding;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
@@ -20,7 +23,7 @@ import org.rouse.tuples.Value;
  * Keeps a hold whose release was {@linkplain LeftOut left out} from a device that has lost its commands, and is given them again.
  *
  * <p>An interlock may keep the release back for good, and the device then needs the hold. So this is done only if what is owed leaves
- * the output at values that meet no line of an interlock.
+ * the output at values that meet no further line of an interlock.
  */
 public final class ReleasedHolds {
     private ReleasedHolds() {}
@@ -33,36 +36,80 @@ public final class ReleasedHolds {
     }
 
     /**
-     * Takes the owed releases into the snapshot, and the puts with them, or a release would uncover a value that has been replaced. The
-     * deliveries still follow, and move nothing. An owed hold has no number yet, so with one the snapshot stays as it is.
+     * Whether the device's request to join has to wait, as no snapshot is known to be right. Another building may have committed a
+     * release. Or the device is out of service after a pause: if it has kept its commands it must not move, and if not it must not get the hold.
+     */
+    public static boolean keepFromJoining(ShardState state, String name) {
+        DeviceState device = state.device(name);
+        if (device.hasPlainOutputs()) {
+            return false;
+        }
+        List<Op> inDoubt = state.prepared.values().stream()
+                .flatMap(share -> share.getOpsList().stream()
+                        .filter(op -> op.getBag().equals(name) && AbleLines.isOwed(op.getStage()))
+                        .map(op -> PriorityLayers.asPlayed(op, share.getUrgency())))
+                .toList();
+        return Lists.any(inDoubt, op -> Lists.any(device.holds(), hold -> ends(op, hold)))
+                || (device.beforeResume != null
+                        && LeftOut.absence(state, name) == Fitness.OUT_OF_SERVICE
+                        && changeTheSnapshot(state, name, owedTo(state, name)));
+    }
+
+    /**
+     * Takes all that is owed into the snapshot, since a release alone would uncover a value that a put has replaced or a hold is to cover.
+     * The deliveries still follow.
      */
     static void leaveOutOfSnapshot(ShardState state, String name) {
         DeviceState device = state.device(name);
         List<Op> owed = owedTo(state, name);
-        if (!Lists.any(device.holds(), hold -> isReleased(hold, owed))
-                || Lists.any(owed, op -> op.getVerb() == Verb.HOLD || mayBeUnsafe(state, name, Ops.point(op), owed))) {
+        if (!changeTheSnapshot(state, name, owed)) {
             return;
         }
         device.changeOutputs(output -> output.without(hold -> isReleased(hold, owed)));
         for (Op op : owed) {
             if (op.getVerb() == Verb.PUT) {
                 state.shardBags.replace(name, new Entry(DeviceTupleIds.put(device.nextNumber++, 0), command(op)));
+            } else if (op.getVerb() == Verb.HOLD) {
+                Op hold = numbered(op, device.nextNumber++);
+                // Only a hold with no time can be left out, so it needs no date.
+                device.change(Ops.point(op), output -> output.afterHold(hold, 0, false));
             }
         }
         state.shardBags.touch(name);
     }
 
+    private static boolean changeTheSnapshot(ShardState state, String name, List<Op> owed) {
+        List<String> released = state.device(name).holds().stream()
+                .filter(hold -> isReleased(hold, owed))
+                .map(ActuatorHolds::point)
+                .toList();
+        return !released.isEmpty()
+                && Stream.concat(released.stream(), owed.stream().map(Ops::point))
+                        .noneMatch(point -> mayBeUnsafe(state, name, point, owed));
+    }
+
+    private static Op numbered(Op owed, long number) {
+        Op.Builder hold = owed.toBuilder().clearStage().clearLeftOut().setNumber(number);
+        hold.getEntryBuilder().setId(DeviceTupleIds.put(number, 0));
+        return hold.build();
+    }
+
     private static List<Op> owedTo(ShardState state, String name) {
         return LeftOut.owedTo(state, name).stream()
-                .flatMap(part -> part.getOpsList().stream())
+                .flatMap(part -> part.getOpsList().stream().map(op -> PriorityLayers.asPlayed(op, part.getUrgency())))
                 .toList();
     }
 
+    /** Its owner's next hold ends it too, and has taken the place of any release that was owed. So does a {@code safety} put. */
     private static boolean isReleased(Holding hold, List<Op> owed) {
-        return Lists.any(owed, op -> op.getVerb() == Verb.RELEASE && Ops.replaces(op, hold.getOp()));
+        return hold.getOp().getToBeReleased() || Lists.any(owed, op -> ends(op, hold));
     }
 
-    /** Whether a value that the output would be left with, beneath a hold or not, meets a line of an interlock. */
+    private static boolean ends(Op op, Holding hold) {
+        return Ops.point(op).equals(ActuatorHolds.point(hold)) && PriorityLayers.ends(op, hold.getOp());
+    }
+
+    /** Whether a value that the output would be left with, beneath a hold or not, meets a line of an interlock that its present one does not. */
     private static boolean mayBeUnsafe(ShardState state, String name, String point, List<Op> owed) {
         DeviceSpec spec = requireNonNull(state.plan.devices().get(name));
         PointSpec rating = spec.getPoints(Plan.pointIndex(spec, Value.of(point)));
@@ -81,10 +128,23 @@ public final class ReleasedHolds {
                         Stream.ofNullable(base), holds.map(hold -> command(hold).get(1)))
                 .map(value -> WrittenValues.of(spec, rating, value))
                 .toList();
+        Value standing = lastingValue(state, name, point);
         return state.plan.interlocks().on(name).stream()
                 .flatMap(interlock -> interlock.terms().stream())
                 .filter(term -> term.point().equals(point) && term.devices().contains(name))
+                .filter(term -> standing == null || !term.condition().accepts(WrittenValues.of(spec, rating, standing)))
                 .anyMatch(term -> base == null || Lists.any(values, term.condition()::accepts));
+    }
+
+    /** The value at which the log has the output, or null if a timed hold drives it. */
+    private static @Nullable Value lastingValue(ShardState state, String name, String point) {
+        PriorityLayers holds = new PriorityLayers();
+        state.device(name).output(point).holds().forEach(hold -> holds.play(hold.getOp()));
+        List<Op> reachable = holds.reachable();
+        if (reachable.isEmpty()) {
+            return state.shardBags.pointValue(name, point);
+        }
+        return reachable.get(0).getLastsMs() > 0 ? null : PriorityLayers.value(reachable.get(0));
     }
 
     private static Tuple command(Op op) {

@@ -23,6 +23,7 @@ import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Life;
+import org.rouse.verification.history.OwedAtAJoin;
 import org.rouse.verification.history.Times;
 
 /** What bags hold at the end, and what snapshots give to wiped devices, is what the commits and the room left there. */
@@ -132,8 +133,8 @@ final class FinalBags {
         List<Tuple> expected = tuples(bag, life -> life.isHeldBelow(restore.number())).stream()
                 .map(tuple -> inSnapshot(requireNonNull(bag.device()), tuple))
                 .toList();
-        if (!difference(held, expected).isEmpty()) {
-            OwedAtAJoin owed = new OwedAtAJoin(history, restore);
+        if (!difference(held, expected).isEmpty() && held.stream().anyMatch(requireNonNull(bag.device())::wasClaimed)) {
+            OwedAtAJoin owed = new OwedAtAJoin(history.commits(), restore.device(), restore.atUs());
             expected = expected.stream().map(tuple -> owed.base(tuple, held)).toList();
         }
         compare("the snapshot of " + bag.name(), held, expected, restore, null);

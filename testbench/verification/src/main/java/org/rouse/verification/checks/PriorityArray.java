@@ -7,11 +7,13 @@ import static java.util.stream.Collectors.toSet;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.DeviceLine;
@@ -29,6 +31,8 @@ import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
+import org.rouse.verification.history.OwedAtAJoin;
+import org.rouse.verification.history.OwedAtAJoin.Decided;
 import org.rouse.verification.history.TimedStage;
 import org.rouse.verification.history.Times;
 
@@ -68,6 +72,9 @@ final class PriorityArray {
     /** For each hold, the most of its time that the device's power cuts can have made it miss. */
     private final Map<Long, Long> uncountedUs = new HashMap<>();
 
+    /** The output's holds and releases by their ids, in the order of their numbers. */
+    private final Map<Long, Decided> decided = new LinkedHashMap<>();
+
     private long offUs;
     private @Nullable Tuple base;
     private @Nullable Tuple position;
@@ -83,6 +90,14 @@ final class PriorityArray {
         this.findings = findings;
         base = point.initial() == null ? null : Tuple.point(point.name(), point.initial());
         position = base;
+        Stream.concat(
+                        device.parts().stream()
+                                .flatMap(part -> part.ops().stream().map(op -> new Decided(op, part.commit()))),
+                        device.snapshotHolds().stream())
+                .filter(each -> each.op().claim() != null
+                        && DeviceHistory.point(each.op().tuple()).equals(this.point))
+                .sorted(comparingLong(each -> each.op().number()))
+                .forEach(each -> decided.put(each.op().id(), each));
     }
 
     private void noteSharedStarts() {
@@ -204,11 +219,18 @@ final class PriorityArray {
         if (part != null
                 && Owners.TIME_IS_UP.equals(part.commit().attempt().rule())
                 && (claim.verb() != RecordedOp.Verb.RELEASE
-                        || ended.stream().anyMatch(hold -> !hold.isLong() || !mayBeOver(hold, decidedUs)))) {
+                        || ended.stream().anyMatch(hold -> !mayBeEndedByTheShard(hold, decidedUs)))) {
             findings.add(
                     "the shard ended a hold on " + device.name() + " whose time was not up",
                     part.commit().attempt());
         }
+    }
+
+    private boolean mayBeEndedByTheShard(Hold hold, long atUs) {
+        return (hold.isLong() && mayBeOver(hold, atUs))
+                || isEndedBySafety(
+                        requireNonNull(decided.get(hold.op().id())),
+                        new OwedAtAJoin(history.commits(), device.name(), atUs));
     }
 
     private long firstInForceUs(RecordedOp claim, DeviceLine line) {
@@ -265,13 +287,9 @@ final class PriorityArray {
         changed = line;
         holds.all().clear();
         uncountedUs.clear();
-        for (CommittedPart part : device.parts().stream()
-                .sorted(comparingLong(CommittedPart::number))
-                .toList()) {
-            for (RecordedOp op : part.number() < line.number() ? part.ops() : List.<RecordedOp>of()) {
-                if (op.claim() != null && DeviceHistory.point(op.tuple()).equals(point)) {
-                    holds.claim(op, tookEffectUs.getOrDefault(op.id(), line.atUs()), line.atUs());
-                }
+        for (Decided each : decided.values()) {
+            if (each.op().number() < line.number()) {
+                holds.claim(each.op(), tookEffectUs.getOrDefault(each.op().id(), line.atUs()), line.atUs());
             }
         }
         Set<Long> restored = new HashSet<>();
@@ -291,12 +309,38 @@ final class PriorityArray {
                         || (hold.isLong()
                                 && !restored.contains(hold.op().id())
                                 && (mayEndAtABoot(hold) || mayBeOver(hold, line.atUs()))));
-        OwedAtAJoin owed = new OwedAtAJoin(history, line);
-        holds.all().removeIf(hold -> !restored.contains(hold.op().id()) && owed.releases(hold.op()));
+        OwedAtAJoin owed = new OwedAtAJoin(history.commits(), device.name(), line.atUs());
+        for (Hold hold : List.copyOf(holds.all())) {
+            Decided made = requireNonNull(decided.get(hold.op().id()));
+            if (restored.contains(hold.op().id())) {
+                judgeComingBack(made, owed, line);
+            } else if (owed.replaces(made, line.atUs()) || isEndedBySafety(made, owed)) {
+                holds.remove(hold.op().id());
+            }
+        }
         if (!restored.equals(holds.all().stream().map(hold -> hold.op().id()).collect(toSet()))) {
             findings.add(
                     "the snapshot of " + device.name() + " has other holds on " + point + " than were in force", line);
         }
+    }
+
+    /** The join may have been logged at any time since the wipe. An interlock can keep a release back. */
+    private void judgeComingBack(Decided hold, OwedAtAJoin owed, DeviceLine restore) {
+        if (device.wipes().stream()
+                        .anyMatch(wipe ->
+                                wipe.atUs() <= restore.atUs() && owed.replaces(hold, wipe.atUs() - history.slackUs()))
+                && history.scenario().site().interlocks().stream()
+                        .noneMatch(interlock -> interlock.devices().contains(device.name()))) {
+            findings.add("the snapshot of " + device.name() + " gave back a released hold on " + point, restore);
+        }
+    }
+
+    private boolean isEndedBySafety(Decided hold, OwedAtAJoin owed) {
+        return HoldStack.priority(hold.op()) != Priority.SAFETY
+                && owed.hasPutOver(
+                        hold.op(),
+                        commit -> !history.surelyBefore(commit, hold.commit())
+                                && new Sources(history).priority(commit) == Priority.SAFETY);
     }
 
     private void standsRightAt(long atUs) {

@@ -34,6 +34,7 @@ public final class DeviceHistory {
     private final Map<String, List<DeviceLine>> publishes = new HashMap<>();
     private final Map<Long, RecordedOp> claims = new HashMap<>();
     private final Set<String> claimedPoints = new HashSet<>();
+    private final List<OwedAtAJoin.Decided> snapshotHolds = new ArrayList<>();
     private Spans broken = Spans.NONE;
     private boolean blank;
     private boolean interrupted;
@@ -213,6 +214,21 @@ public final class DeviceHistory {
             }
         }
         broken = broken.union(new Spans(spans));
+    }
+
+    /** The left-out holds that its snapshots gave it ahead of their deliveries. */
+    public List<OwedAtAJoin.Decided> snapshotHolds() {
+        return snapshotHolds;
+    }
+
+    void noteSnapshotHolds(List<Commit> commits) {
+        for (DeviceLine restore : restores()) {
+            for (OwedAtAJoin.Decided hold :
+                    new OwedAtAJoin(commits, name(), restore.atUs()).holdsGiven(this, restore)) {
+                snapshotHolds.add(hold);
+                noteClaim(hold.op());
+            }
+        }
     }
 
     private void noteClaim(RecordedOp op) {

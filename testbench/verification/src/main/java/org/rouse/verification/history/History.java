@@ -122,6 +122,12 @@ public final class History {
         }
         linkFollowUps();
         spread(devices.values()).forEach(device -> device.index(slackUs));
+        commits.stream()
+                .flatMap(commit -> commit.attempt().ops().stream())
+                .filter(op -> op.isOwed() && op.verb() == RecordedOp.Verb.HOLD)
+                .map(RecordedOp::bag)
+                .distinct()
+                .forEach(name -> ofTheSite(devices.get(name), name).noteSnapshotHolds(commits));
         spread(bags.values()).forEach(BagHistory::index);
         dateStimuli();
         commits.forEach(commit -> timedStages.addAll(TimedStage.of(commit, absences)));
