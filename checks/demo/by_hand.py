@@ -1,14 +1,13 @@
 """A small cluster whose nodes a test starts, stops and replaces one by one."""
 
 import json
-import socket
 import subprocess
 import tempfile
 import unittest
 from pathlib import Path
 
 from campus import ROUSE, Program, until
-from ports import free_port
+from launcher import Layout, free_radio, gateway_credentials, write_tree
 
 
 class ClusterCase(unittest.TestCase):
@@ -16,26 +15,21 @@ class ClusterCase(unittest.TestCase):
         scratch = tempfile.TemporaryDirectory(prefix="rouse-check-")
         self.addCleanup(scratch.cleanup)
         self.folder = Path(scratch.name)
-        self.radio = f"127.0.0.1:{free_port(socket.SOCK_DGRAM)}"
+        self.layout, self.radio = Layout(self.folder), free_radio()
         self.launcher = ROUSE
         self.programs = 0
-        self.apis, self.addresses = {}, {}
+        self.apis = {}
         self.release = self.run_rouse("--version").stdout.split()[1]
 
     def issue(self, coordinators):
         """Call it once the folder has its site, and again for more coordinators."""
-        for number in range(len(self.apis) + 1, coordinators + 1):
-            self.apis[number] = f"127.0.0.1:{free_port()}"
-            self.addresses[f"coordinator-{number}"] = ("127.0.0.1", free_port())
-        (self.folder / "cluster.csv").write_text("coordinator,address\n" + "".join(
-            f"{name},{host}:{port}\n" for name, (host, port) in self.addresses.items()))
-        self.run_rouse("init", "--site", "site", "--coordinators", str(coordinators),
-                       "--server", ",".join(f"http://{api}" for api in self.apis.values()))
+        self.layout.grow(coordinators)
+        self.apis |= {number: f"127.0.0.1:{port}" for number, port in self.layout.apis.items()}
+        self.layout.write_cluster_file()
+        self.run_rouse(*self.layout.init())
 
     def write_site(self, files):
-        for name, text in files.items():
-            (self.folder / "site" / name).parent.mkdir(parents=True, exist_ok=True)
-            (self.folder / "site" / name).write_text(text)
+        write_tree(self.folder / "site", files)
 
     def run_rouse(self, *arguments):
         return subprocess.run([self.launcher, *arguments], capture_output=True, text=True, cwd=self.folder)
@@ -51,22 +45,20 @@ class ClusterCase(unittest.TestCase):
         self.addCleanup(kill, program)
         return program
 
-    def start_coordinator(self, number):
-        return self.start("coordinator", self.launcher, "coordinator", "--credentials", f"credentials/coordinator-{number}",
-                          "--data", f"data/{number}", "--cluster", "cluster.csv", "--api", self.apis[number],
-                          *(["--replicas", "1"] if len(self.apis) == 1 else []))
+    def start_node(self, *arguments):
+        return self.start(arguments[0], self.launcher, *arguments)
+
+    def start_coordinator(self, number, replicas=None):
+        return self.start_node(*self.layout.coordinator(number, f"data/{number}", 1 if len(self.apis) == 1 else replicas))
 
     def start_gateways(self):
-        return self.start("gateway", self.launcher, "gateway", "--cluster", "cluster.csv", "--radio", self.radio,
-                          "--credentials", *(self.folder / "credentials/gateways").iterdir())
+        return self.start_node(*self.layout.gateway(self.radio))
 
-    def start_gateway(self, name):
-        return self.start("gateway", self.launcher, "gateway", "--cluster", "cluster.csv", "--radio", self.radio,
-                          "--credentials", "credentials/gateways/" + name.replace("/", "%2F"))
+    def start_gateway(self, name, *options):
+        return self.start_node(*self.layout.gateway(self.radio, gateway_credentials(name)), *options)
 
     def start_devices(self, *options, flash="flash"):
-        return self.start("devices", self.launcher, "devices", "site", "--data", flash, "--radio", self.radio, "--show",
-                          *options)
+        return self.start_node(*self.layout.devices(self.radio, flash), *options)
 
     def await_joined(self, devices):
         until("the devices to join",
@@ -80,11 +72,9 @@ class ClusterCase(unittest.TestCase):
 
 
 def kill(program):
-    program.process.kill()
-    program.process.wait()
+    program.process.end()
     program.process.stdin.close()
 
 
 def type_in(program, line):
-    program.process.stdin.write(f"{line}\n".encode())
-    program.process.stdin.flush()
+    program.process.type(line)

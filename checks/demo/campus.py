@@ -4,11 +4,13 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import tempfile
-import time
 import unittest
 from pathlib import Path
+
+from launcher import Process, within
 
 ROOT = Path(__file__).resolve().parents[2]
 ROUSE = str(ROOT / "rouse")
@@ -23,11 +25,8 @@ class NeverCame(AssertionError):
 
 
 def until(what, probe):
-    deadline = time.monotonic() + PATIENCE_S
-    while time.monotonic() < deadline:
-        if found := probe():
-            return found
-        time.sleep(0.02)
+    if found := within(PATIENCE_S, probe, pause_s=0.02):
+        return found
     raise NeverCame(f"waited {PATIENCE_S} s for {what}")
 
 
@@ -36,8 +35,8 @@ class Program:
 
     def __init__(self, log, command, **options):
         self.log = log
-        with log.open("w") as out:
-            self.process = subprocess.Popen(command, stdout=out, stderr=subprocess.STDOUT, **options)
+        log.write_text("")
+        self.process = Process(command, log, **options)
 
     def printed(self, pattern):
         def probe():
@@ -52,8 +51,7 @@ class Program:
         return self.log.read_text(errors="replace")
 
     def stop(self):
-        self.process.terminate()
-        self.process.wait()
+        self.process.end(signal.SIGTERM)
 
 
 class DemoCase(unittest.TestCase):

@@ -18,8 +18,7 @@ SITE = {
 
 class CatalogTest(ClusterCase):
     def start_coordinator(self, number):
-        return self.start("coordinator", self.launcher, "coordinator", "--credentials", f"credentials/coordinator-{number}",
-                          "--data", f"data/{number}", "--cluster", "cluster.csv", "--api", self.apis[number], "--replicas", "1")
+        return super().start_coordinator(number, replicas=1)
 
     def test_a_building_serves_and_restarts_while_the_catalogs_only_member_is_dead(self):
         self.write_site(SITE)

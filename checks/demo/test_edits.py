@@ -142,7 +142,7 @@ class EditTest(SmallSite):
 
 class TheftTest(SmallSite):
     def start_copy(self, folder):
-        return self.start("copy", self.launcher, "gateway", "--cluster", "cluster.csv", "--radio", self.radio, "--credentials", folder)
+        return self.start("copy", self.launcher, *self.layout.gateway(self.radio, folder))
 
     def await_standing(self, node, generation, revoked):
         expected = {"node": node, "generation": generation, "revoked": revoked}

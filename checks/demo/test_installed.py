@@ -3,7 +3,6 @@
 import http.server
 import json
 import shutil
-import socket
 import subprocess
 import tempfile
 import threading
@@ -12,6 +11,7 @@ from pathlib import Path
 
 from archive import unpack
 from campus import MOSQUITTO, Program, until
+from launcher import Layout, free_radio, write_tree
 from ports import free_port
 
 LAMPS = [f"b1/lamp-{number}" for number in range(12)]
@@ -49,13 +49,11 @@ class InstalledTest(unittest.TestCase):
         (self.work / "site/rules").mkdir(parents=True)
         self.work.chmod(0o777)
         self.options |= {"cwd": self.work, "umask": 0o077}
-        for name, text in SITE.items():
-            (self.work / "site" / name).write_text(text)
-        self.apis = {number: f"127.0.0.1:{free_port()}" for number in (1, 2, 3)}
-        self.radio = f"127.0.0.1:{free_port(socket.SOCK_DGRAM)}"
-        (self.work / "cluster.csv").write_text("coordinator,address\n" + "".join(
-            f"coordinator-{number},127.0.0.1:{free_port()}\n" for number in self.apis))
-        self.run_rouse("init", "--site", "site", "--server", ",".join(f"http://{api}" for api in self.apis.values()))
+        write_tree(self.work / "site", SITE)
+        self.layout, self.radio = Layout(self.work, 3), free_radio()
+        self.apis = {number: f"127.0.0.1:{port}" for number, port in self.layout.apis.items()}
+        self.layout.write_cluster_file()
+        self.run_rouse(*self.layout.init())
 
     def run_rouse(self, *arguments):
         done = subprocess.run([self.launcher, *arguments, "--json"], capture_output=True, text=True, **self.options)
@@ -88,8 +86,7 @@ class InstalledTest(unittest.TestCase):
         return self.start_unit("gateway", f"gateways/{folder.name}", f"--radio {self.radio}", "state")
 
     def start_devices(self, *options):
-        return self.start("devices", self.launcher, "devices", "site", "--data", "flash", "--radio", self.radio,
-                          "--show", *options)
+        return self.start("devices", self.launcher, *self.layout.devices(self.radio), *options)
 
     def start_cluster(self):
         self.coordinators = self.start_coordinators("disk")

@@ -47,9 +47,8 @@ class MqttDevicesTest(ClusterCase):
 
     def start_host(self):
         before = self.broker.text()
-        self.gateway = self.start(
-            "gateway", self.launcher, "gateway", "--cluster", "cluster.csv", "--radio", self.radio,
-            "--credentials", "credentials/gateways/h%2Fgw", "--mqtt-broker", f"mqtts://127.0.0.1:{self.port}",
+        self.gateway = self.start_gateway(
+            "h/gw", "--mqtt-broker", f"mqtts://127.0.0.1:{self.port}",
             "--mqtt-ca", "ca.pem", "--mqtt-user", "site", "--mqtt-password-file", "password")
         self.await_subscriptions(before)
 

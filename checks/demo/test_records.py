@@ -17,7 +17,7 @@ from pathlib import Path
 
 from browser import LOOPBACK
 from campus import ROUSE, Program, until
-from ports import free_port
+from launcher import Layout, write_tree
 
 SITE = {
     "gateways.csv": "gateway,backup\nb1/gw,\n",
@@ -65,12 +65,11 @@ class RecordsTest(unittest.TestCase):
         self.addCleanup(scratch.cleanup)
         self.work = Path(scratch.name)
         (self.work / "site/rules").mkdir(parents=True)
-        for name, content in SITE.items():
-            (self.work / "site" / name).write_text(content)
-        self.ports = {node: free_port() for node in NODES}
-        (self.work / "cluster.csv").write_text("coordinator,address\n" + "".join(
-            f"coordinator-{node},127.0.0.1:{free_port()}\n" for node in NODES))
-        self.run_rouse("init", "--site", "site", "--server", ",".join(f"http://127.0.0.1:{port}" for port in self.ports.values()))
+        write_tree(self.work / "site", SITE)
+        self.layout = Layout(self.work, len(NODES))
+        self.ports = self.layout.apis
+        self.layout.write_cluster_file()
+        self.run_rouse(*self.layout.init())
         self.token = (self.work / "credentials/client/token").read_text().strip()
         self.nodes = {}
         for node in NODES:
@@ -88,18 +87,14 @@ class RecordsTest(unittest.TestCase):
     def program(self, name, *arguments):
         program = Program(self.work / f"{name}.log", [ROUSE, *arguments], cwd=self.work,
                           env=os.environ | {"ROUSE_JAVA_OPTS": "-Xmx2g"})
-        self.addCleanup(program.process.wait)
-        self.addCleanup(program.process.kill)
+        self.addCleanup(program.process.end)
         return program
 
     def start(self, node):
-        self.nodes[node] = self.program(f"node-{node}", "coordinator", "--credentials", f"credentials/coordinator-{node}",
-                                        "--data", f"data/{node}", "--cluster", "cluster.csv", "--replicas", "3",
-                                        "--api", f"127.0.0.1:{self.ports[node]}")
+        self.nodes[node] = self.program(f"node-{node}", *self.layout.coordinator(node, f"data/{node}", replicas=3))
 
     def kill(self, node):
-        self.nodes[node].process.kill()
-        self.nodes[node].process.wait()
+        self.nodes[node].process.end()
 
     def ask(self, path, body=None, node=1):
         """The status and the answer."""

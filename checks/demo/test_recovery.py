@@ -21,9 +21,7 @@ class RecoveryTest(ClusterCase):
         self.rouse("apply", "site")
 
     def start_with(self, number, *options):
-        self.nodes[number] = self.start(
-            "coordinator", self.launcher, "coordinator", "--credentials", f"credentials/coordinator-{number}",
-            "--data", f"data/{number}", "--cluster", "cluster.csv", "--api", self.apis[number], *options)
+        self.nodes[number] = self.start_node(*self.layout.coordinator(number, f"data/{number}"), *options)
 
     def wipe(self, number):
         kill(self.nodes[number])

@@ -38,7 +38,8 @@ class StolenGatewayTest(ClusterCase):
         self.start_gateway("h/gw")
         devices = self.start_devices("--cell", "h/gw")
         self.await_joined(2)
-        thief = LyingGateway(self.folder / "credentials/gateways/h%2Fstolen", "h/stolen", "h", self.addresses)
+        addresses = {name: ("127.0.0.1", port) for name, port in self.layout.peers.items()}
+        thief = LyingGateway(self.folder / "credentials/gateways/h%2Fstolen", "h/stolen", "h", addresses)
         self.addCleanup(thief.close)
 
         for harm in HARMS:

@@ -11,6 +11,8 @@ import time
 from datetime import datetime
 from pathlib import Path
 
+from launcher import Process, within, write_tree
+
 from .ending import Ending
 
 ROOT = Path(__file__).resolve().parents[3]
@@ -52,10 +54,14 @@ def launch(*command, **options):
     return children[-1]
 
 
+def spawn(name, command, env, on_line=None):
+    """As `launch`, for a process that is typed to, and that has a log of that name."""
+    children.append(Process(command, FOLDER / f"{name}.log", on_line, cwd=FOLDER, env=env, stdin=subprocess.PIPE))
+    return children[-1]
+
+
 def write_files(files, folder):
-    for name, text in files.items():
-        (FOLDER / folder / name).parent.mkdir(parents=True, exist_ok=True)
-        (FOLDER / folder / name).write_text(text)
+    write_tree(FOLDER / folder, files)
 
 
 def say(text):
@@ -91,14 +97,6 @@ def installed(program):
     path = shutil.which(program) or shutil.which(program, path="/usr/sbin:/usr/local/sbin")
     skip_unless(path, f"{program} is not installed")
     return path
-
-
-def within(seconds, condition):
-    """The condition's first true value in that time, or else its last value."""
-    limit = time.time() + seconds
-    while not (value := condition()) and time.time() < limit:
-        time.sleep(0.1)
-    return value
 
 
 def until(what, condition, seconds=120):

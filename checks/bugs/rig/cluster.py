@@ -5,16 +5,16 @@ import json
 import os
 import random
 import signal
-import socket
 import subprocess
 import threading
 import time
-from urllib.parse import quote, urlencode
+from functools import partial
+from urllib.parse import urlencode
 
-from ports import free_port
+from launcher import Layout, free_radio, gateway_credentials
 
 from . import api
-from .case import FOLDER, ROUSE, environment, launch, need, skip_unless, until, write_files
+from .case import FOLDER, ROUSE, environment, need, skip_unless, spawn, until, write_files
 from .wires import Wire
 
 
@@ -35,30 +35,22 @@ class Node:
 
     def start(self, *more):
         self.is_up = threading.Event()
-        with open(FOLDER / f"{self.name}.log", "ab") as log:
-            self.process = launch(self.cluster.program, *self.arguments, *more,
-                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, env=self.env)
-        self.reader = threading.Thread(target=self._read, args=(self.process, self.is_up), daemon=True)
-        self.reader.start()
+        self.process = spawn(self.name, [self.cluster.program, *self.arguments, *more], self.env, partial(self._hear, self.is_up))
         return self
 
-    def _read(self, process, is_up):
-        for line in process.stdout:
-            is_up.set()
-            self.last_line = line.decode(errors="replace").strip()
-            if line.startswith(b"{") and b'"event"' in line and line.endswith(b"\n"):
-                self.cluster.lines.append({"t": time.time(), **json.loads(line)})
+    def _hear(self, is_up, line):
+        is_up.set()
+        self.last_line = line.strip()
+        if line.startswith("{") and '"event"' in line and line.endswith("\n"):
+            self.cluster.lines.append({"t": time.time(), **json.loads(line)})
 
     def type(self, line):
-        self.process.stdin.write(line.encode() + b"\n")
-        self.process.stdin.flush()
+        self.process.type(line)
 
     def kill(self, number=signal.SIGKILL):
         process, self.process = self.process, None
         if process:
-            process.send_signal(number)
-            process.wait()
-            self.reader.join()
+            process.end(number)
             for leftover in glob.glob(f"/dev/shm/*faketime_*_{process.pid}"):
                 os.remove(leftover)
 
@@ -72,31 +64,26 @@ class Cluster:
     def __init__(self, files, coordinators=3, replicas=None, clocks=False, places=(), wired=lambda a, b: False, program=ROUSE):
         self.folder, self.program, self.lines, self.token, self.wires = FOLDER, program, [], None, {}
         self.write(files)
-        radios = {row.split(",")[0]: free_port(socket.SOCK_DGRAM) for row in files["gateways.csv"].split()[1:]}
-        self.apis = [free_port() for _ in range(coordinators)]
-        self.peers = {f"coordinator-{n + 1}": free_port() for n in range(coordinators)}
+        radios = {row.split(",")[0]: free_radio() for row in files["gateways.csv"].split()[1:]}
+        self.layout = layout = Layout(FOLDER, coordinators)
+        self.apis, self.peers = list(layout.apis.values()), layout.peers
         self.places = dict(zip(self.peers, places))
         self.cell_of = dict(row.split(",")[:2] for row in files["devices.csv"].split()[1:])
 
         def table(name):
             self.wires |= {(name, c): Wire(port) for c, port in self.peers.items() if c != name and wired(name, c)}
             ports = self.peers | {c: wire.port for (node, c), wire in self.wires.items() if node == name}
-            rows = "".join(f"{c},127.0.0.1:{port},{self.places.get(c, '')}\n" for c, port in ports.items())
-            (FOLDER / f"{name}.csv").write_text("coordinator,address,site\n" + rows)
-            return f"--cluster={name}.csv"
+            layout.write_cluster_file(f"{name}.csv", ports, self.places)
+            return f"{name}.csv"
 
-        self.coordinators = [
-            Node(self, c, ["coordinator", f"--credentials=credentials/{c}", f"--data={c}", table(c),
-                           f"--replicas={replicas or coordinators}", f"--api=127.0.0.1:{port}"])
-            for c, port in zip(self.peers, self.apis)]
+        self.coordinators = [Node(self, c, layout.coordinator(n, c, replicas or coordinators, table(c))) for n, c in enumerate(self.peers, 1)]
         self.gateways = {
-            cell: Node(self, f"gateway-{n}", ["gateway", f"--credentials=credentials/gateways/{quote(cell, safe='')}",
-                                              table(f"gateway-{n}"), f"--data=gateway-{n}", f"--radio={cell}=127.0.0.1:{port}"])
-            for n, (cell, port) in enumerate(radios.items())}
+            cell: Node(self, f"gateway-{n}", [
+                *layout.gateway(f"{cell}={radio}", gateway_credentials(cell), cluster=table(f"gateway-{n}")), f"--data=gateway-{n}"])
+            for n, (cell, radio) in enumerate(radios.items())}
         self.devices = {
-            cell: Node(self, f"devices-{n}", [
-                "devices", "site", f"--data=flash-{n}", f"--radio=127.0.0.1:{port}", f"--cell={cell}", "--show", "--json"])
-            for n, (cell, port) in enumerate(radios.items())}
+            cell: Node(self, f"devices-{n}", [*layout.devices(radio, f"flash-{n}"), f"--cell={cell}", "--json"])
+            for n, (cell, radio) in enumerate(radios.items())}
         for node in self.coordinators if clocks else ():
             libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
             skip_unless(libraries, "libfaketime is not installed")
@@ -105,8 +92,7 @@ class Cluster:
                          "FAKETIME_CACHE_DURATION": "1", "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
 
     def __enter__(self):
-        self.rouse("init", "--site=site", f"--coordinators={len(self.apis)}",
-                   "--server=" + ",".join(f"http://127.0.0.1:{port}" for port in self.apis))
+        self.rouse(*self.layout.init())
         self.start(self.coordinators + list(self.gateways.values()))
         self.rouse("apply", "site", "--patience=120")
         self.token = json.loads(self.rouse("token", "create", "check", "--role=admin", "--safety", "--json", "--patience=60"))["secret"]
