@@ -21,10 +21,10 @@ class Api:
         for connection in self._connections:
             connection.close()
 
-    def call(self, node, method, path, body=None):
+    def call(self, node, method, path, body=None, headers=None):
         connection = self._connections[node]
         try:
-            connection.request(method, path, _encode(body), self._headers)
+            connection.request(method, path, _encode(body), {**self._headers, **(headers or {})})
             response = connection.getresponse()
             if response.length is None and not response.chunked:
                 raise http.client.IncompleteRead(b"")  # The connection ended among the headers.

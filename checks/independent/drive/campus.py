@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from wing import site as wing_site
+
 TOKEN_UNIT = 10_000_000  # A token's value is its identity times this, plus the stamp of its last move.
 VALVE_MAX = 5_000_000
 BUSY_CELLS = 30  # About so many have rooms that clients use.
@@ -50,8 +52,8 @@ class Room:
 
 
 class Campus:
-    def __init__(self, buildings, cells, rooms_a_cell, annex=None, rules_reset=True):
-        self.annex, self._rules_reset = annex, rules_reset
+    def __init__(self, buildings, cells, rooms_a_cell, annex=None, wing=None, rules_reset=True):
+        self.annex, self.wing, self._rules_reset = annex, wing, rules_reset
         self.buildings = [f"b{n + 1:02}" for n in range(buildings)]
         homes = [cell * buildings // cells for cell in range(cells)]
         self.gateways = [f"{self.buildings[home]}/c{cell:03}/gw" for cell, home in enumerate(homes)]
@@ -160,11 +162,12 @@ class Campus:
             "devices.csv": _rows("device,gateway,wake_period_s,on_demand", devices),
             "points.csv": _rows("device,point,role,type,min,max,initial,expires_s", points[:: -1 if edition % 2 else 1]),
         }
-        more = self.annex.tables() if self.annex else {}
+        more = [self.annex.tables() if self.annex else {}, wing_site.tables(backup=self.gateways[1]) if self.wing else {}]
         return {
-            **{name: _table(rows + more.get(name, [])) for name, rows in tables.items()},
+            **{name: _table(rows + [row for each in more for row in each.get(name, ())]) for name, rows in tables.items()},
             "rules/campus.rules": "\n".join(text) + "\n",
             **({"rules/annex.rules": self.annex.rules()} if self.annex else {}),
+            **({"rules/wing.rules": self.wing.rules()} if self.wing else {}),
         }
 
     def describe(self):

@@ -8,6 +8,8 @@ import time
 from pathlib import Path
 from urllib.parse import quote
 
+from wing import site as wing_site
+
 from .api import SILENCE_S, Api
 from .network import Network, free_ports
 from .node import Node, Stuck, wait_until
@@ -36,6 +38,7 @@ class Cluster:
         self._gateway_processes = max(2, len(campus.gateways) // gateways_a_process)
         ports = free_ports(ports)
         self._api_ports, self._radio_ports = ([next(ports) for _ in range(count)] for count in (size, self._processes))
+        self._wing_radio_port = next(ports)
         gateways = [f"gateways-{n + 1}" for n in range(self._gateway_processes)] + ["annex-gateway"] * bool(campus.annex)
         self.network = Network([f"coordinator-{n + 1}" for n in range(size)], gateways, ports)
         self.coordinators = [self._coordinator(n, size) for n in range(size)]
@@ -43,6 +46,7 @@ class Cluster:
         self.racks = [self._rack(n) for n in range(self._processes)]
         self.nodes = self.coordinators + self.gateways + self.racks
         self.nodes += campus.annex.place(self, folder, ports) if campus.annex else []
+        self.nodes += campus.wing.place(self, folder, self._wing_radio_port) if campus.wing else []
 
     def node(self, name, *arguments):
         options = LARGE_JVMS[arguments[0]] if len(self._campus.gateways) > CELLS_A_PROCESS else SMALL_JVM
@@ -66,8 +70,10 @@ class Cluster:
     def _gateway(self, n):
         names = self._campus.gateways
         own = range(n, len(names), self._gateway_processes)
+        wing = [wing_site.GATEWAY] * bool(self._campus.wing)  # The first process has its gateway, and the second its backup.
         return self.gateway(
-            f"gateways-{n + 1}", [names[c] for c in own],
+            f"gateways-{n + 1}", [names[c] for c in own] + wing * (n == 0),
+            *(f"--radio={name}=127.0.0.1:{self._wing_radio_port}" for name in wing * (n < 2)),
             *(f"--radio={names[c]}=127.0.0.1:{self._radio_ports[self.rack_of(c)]}"
               for c in sorted({*own, *(c ^ 1 for c in own)})),
         )
@@ -102,7 +108,7 @@ class Cluster:
         return Api(self._api_ports, token or self.token, silence_s)
 
     def found(self):
-        _release(ROUSE)  # It builds now, not in an upgrade.
+        release_of(ROUSE)  # It builds now, not in an upgrade.
         site = self._folder / "site"
         (site / "rules").mkdir(parents=True)
         for name, text in self._campus.files(edition=0).items():
@@ -113,16 +119,18 @@ class Cluster:
         self._ask("apply", site)
         self.token = self._ask("token", "create", "check", "--role=admin", "--safety", "--json")["secret"]
         self.start(self.racks)
+        if self._campus.wing:
+            self._campus.wing.start()
         self.wait_for("every device to join", lambda building: building["joined"] == building["devices"], 300)
         if self._campus.annex:
             self._campus.annex.start()
 
     def can_upgrade_in_turn(self):
-        return _release(self._program) not in ("0.1.0", "0.2.0")
+        return release_of(self._program) not in ("0.1.0", "0.2.0")
 
     def is_on_first_release(self):
         """Whether it runs 0.1.0, which knew no owners of holds, and cannot be upgraded one node at a time."""
-        return _release(self._program) == "0.1.0"
+        return release_of(self._program) == "0.1.0"
 
     def install_this_release(self, nodes):
         """Each of them runs it from its next start."""
@@ -224,7 +232,7 @@ class Cluster:
         return status.get("rejoined")
 
     def buildings(self):
-        return self._campus.buildings + (self._campus.annex.buildings if self._campus.annex else [])
+        return self._campus.buildings + (self._campus.annex.buildings if self._campus.annex else []) + [wing_site.NAME] * bool(self._campus.wing)
 
     def wait_for(self, what, is_well, patience_s):
         """Waits until every building of the main load has a leader and passes the test."""
@@ -242,5 +250,5 @@ class Cluster:
 
 
 @functools.cache
-def _release(program):
+def release_of(program):
     return subprocess.run([program, "--version"], capture_output=True, text=True, check=True).stdout.split()[-1]

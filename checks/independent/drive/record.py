@@ -8,9 +8,9 @@ VERSION = 5
 
 
 class Record:
-    def __init__(self):
+    def __init__(self, first_stamp=1001):
         self.entries = []
-        self._stamps = itertools.count(1001)
+        self._stamps = itertools.count(first_stamp)
 
     def note(self, kind, **fields):
         self.entries.append({"kind": kind, "t": time.time(), **fields})

@@ -32,7 +32,7 @@ class Stock:
             tuples = row["tuples"] if len(row["tuples"]) < LISTED_TUPLES else client.read(row["name"])
             self._device_bags[row["name"]] = tuples
             self._record.note("final", sent=sent, bag=row["name"], tuples=tuples)
-        self._record.note("latches", building=building, rows=list(_rows(client, "/v1/latches", building)))
+        self._record.note("latches", building=building, rows=list(rows_of(client, "/v1/latches", building)))
         self.listed.add(building)
 
     def probe(self, client, zones):
@@ -50,7 +50,7 @@ class Stock:
 
     def read_past(self, client, building):
         """Notes the building's history, and its devices' health and holds."""
-        pages = list(_history(client, building))
+        pages = list(history_pages(client, building))
         decisions = [(each["txn"], each["outcome"], each["ops"]) for page in pages for each in page["decisions"]]
         self._record.note("past", building=building, decisions=decisions, missed=max(page["missed"] for page in pages))
         rows = list(_devices(client, building))
@@ -64,7 +64,7 @@ class Stock:
             (datetime.fromisoformat(text.replace("Z", "+00:00")) + timedelta(seconds=margin_s)).isoformat()
             for text, margin_s in ((first, -1), (last, 1))
         )
-        for page in _history(client, building, since=since, until=until):
+        for page in history_pages(client, building, since=since, until=until):
             for body in page["decisions"]:
                 self._record.note("recalled", body=body)
 
@@ -75,7 +75,7 @@ def within_limit(lines_by_device):
         yield [line for lines in lines_by_device for line in lines[first : first + LINES_A_DEVICE]]
 
 
-def _history(client, building, **query):
+def history_pages(client, building, **query):
     while query.get("before") != 0:
         page = must_get(client, "/v1/history", building=building, limit=1000, **query)
         query["before"] = page["before"]
@@ -83,10 +83,10 @@ def _history(client, building, **query):
 
 
 def _devices(client, building):
-    return _rows(client, "/v1/devices", building)
+    return rows_of(client, "/v1/devices", building)
 
 
-def _rows(client, path, building):
+def rows_of(client, path, building):
     after, misses = {}, 0
     while misses < 20:
         page = must_get(client, path, building=building, limit=1000, **after)

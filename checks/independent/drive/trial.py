@@ -9,6 +9,7 @@ import traceback
 from drills import player
 from drills.annex import Annex
 from drills.desk import Desk
+from wing.wing import Wing
 
 from . import archives, processor
 from .attendant import attend
@@ -17,11 +18,12 @@ from .backup import saved_items, waiting_items
 from .campus import Campus
 from .client import Client
 from .clocks import NOTICED_S, Clocks
-from .cluster import ROUSE, Cluster
+from .cluster import ROUSE, Cluster, release_of
 from .faults import Faults
 from .guests import Guests
 from .node import Stuck, wait_until
 from .ordeals import MEMBERS, Ordeals
+from .record import Record
 from .stock import Stock
 from .upkeep import Upkeep
 from .warden import reset_latches
@@ -39,13 +41,16 @@ UPKEEP_SILENCE_S = 20
 ROOM_SENSORS = [("button", "press"), ("co2", "ppm")]
 PLANT_SENSORS = [("bell", "press"), ("reader", "press"), ("damp", "ppm"), ("heat", "ppm"), ("door", "knock")]
 PLANT_FIRINGS_A_SECOND = 4
+FIRST_WING_STAMP = 100_000_001  # Its keys must differ from those of the main load.
 
 
 class Trial:
     def __init__(self, options, folder, record, say):
         self._options, self._record, self._say = options, record, say
         annex = Annex(has_interlocks=not options.upgrade_from) if options.drills else None
-        self._campus = Campus(options.buildings, options.cells, options.rooms, annex, rules_reset=not options.upgrade_from)
+        has_wing = not options.upgrade_from or release_of(options.upgrade_from) == "0.4.1"
+        self._wing = Wing(Record(FIRST_WING_STAMP), has_rules=not options.upgrade_from) if has_wing else None
+        self._campus = Campus(options.buildings, options.cells, options.rooms, annex, self._wing, rules_reset=not options.upgrade_from)
         self._cluster = Cluster(
             self._campus, options.coordinators, folder, record, options.upgrade_from or ROUSE, options.gateways_a_process,
             range(*options.ports), Clocks(folder, record, say) if options.clocks else None,
@@ -65,6 +70,8 @@ class Trial:
         finally:
             for stop in (self._stop_faults, self._stop_load, self._stop_resetting, self._stop_attending, self._stop_watching):
                 stop.set()
+            if self._wing:
+                self._wing.close(self._record)
             self._cluster.close()
             self._device_logs.close()
         self._record.note("end")
@@ -79,6 +86,8 @@ class Trial:
         self._say("every device has joined")
         clients = [self._client(f"client {n}") for n in range(self._options.clients)]
         upkeep = Upkeep(self._cluster.api(UPKEEP_SILENCE_S), self._client("upkeep"), self._campus, self._record, self._say)
+        if self._wing and self._wing.has_rules:
+            self._wing.begin(self._spawn, self._random)
         load = [*self._start_load(clients), self._spawn(self._tell_progress)]
         time.sleep(self._options.warm_up)
         still_old = self._upgrade(upkeep) if self._options.upgrade_from else []
@@ -98,6 +107,10 @@ class Trial:
         self._finish(self._stop_faults, lanes)
         if still_old:
             self._survive(self._ordeals.upgrade_in_turn, still_old)
+        if self._wing and not self._wing.has_rules:  # Its words need the new version, and no rollback may take them away.
+            self._wing.has_rules = True
+            upkeep.edit(self._random("wing"))
+            self._wing.begin(self._spawn, self._random)
         for name in self._options.lasting:
             time.sleep(BETWEEN_ORDEALS_S)
             self._survive(self._ordeals.play, name, self._random(name))
@@ -109,11 +122,13 @@ class Trial:
         dead = self._faults.kill_for_good(self._random("for good"))
         time.sleep(DEAD_FOR_GOOD_S)
         self._record.note("load", start=load_began, firings_a_second=self._options.firings)
+        wing = [self._spawn(self._wing.settle)] if self._wing else []
         self._finish(self._stop_load, load)
         self._say("settling")
         self._settle()
         self._finish(self._stop_resetting, [warden])
         self._settle()
+        self._finish(None, wing)
         self._record.note("load ended")
         self._cluster.note_spare()
         self._cluster.start([node for node in dead if node in self._cluster.gateways])
@@ -216,7 +231,8 @@ class Trial:
     def _take_stock(self, clients, upkeep):
         self._say("taking stock")
         stock, buildings = Stock(self._record), self._campus.buildings
-        self._finish(None, [self._spawn(client.ask_everything_again) for client in clients])
+        wing = [self._spawn(self._wing.take_stock)] if self._wing else []
+        self._finish(None, [self._spawn(client.ask_everything_again) for client in clients] + wing)
         self._finish(None, [self._spawn(stock.list_building, self._client(name), name) for name in buildings])
         if stock.listed != set(buildings):
             raise Stuck(f"only {sorted(stock.listed)} could be listed")

@@ -18,15 +18,15 @@ class Upkeep:
         self.backups = []  # Notes for the record, with files that are unpacked once the load has ended.
 
     def deck(self):
-        return [self._edit, self._roll_back, self._disable, self.back_up, self._replace]
+        return [self.edit, self._roll_back, self._disable, self.back_up, self._replace]
 
-    def _edit(self, _):
+    def edit(self, _):
         edition = len(self._editions) % EDITIONS
         self._apply("edit", edition, files=self._campus.files(edition))
 
     def _roll_back(self, random):
         if len(self._editions) == 1:
-            self._edit(random)
+            self.edit(random)
         version = random.choice(sorted(self._editions)[:-1])
         self._apply("roll back", self._editions[version], files_of=version)
 

@@ -34,7 +34,7 @@ class DeviceLogs:
                 self._record.entries.extend([
                     {
                         "kind": "device", "t": now, "since": since, "device": sys.intern(line["device"]),
-                        "event": sys.intern(line["event"]), "tuple": _pair(line["tuple"]),
+                        "event": sys.intern(line["event"]), "tuple": pair_in(line["tuple"]),
                     }
                     for line in lines
                     if "event" in line and (line["event"] != "sample" or "ppm" in line["tuple"])
@@ -71,7 +71,7 @@ class DeviceLogs:
             self.drain()
 
 
-def _pair(text):
+def pair_in(text):
     pair = text and PAIR.fullmatch(text)
     return [pair[1], int(pair[2])] if pair else None
 

@@ -10,13 +10,16 @@ def interlocks_hold(history):
     exempt = {value for entry in entries for value in entry["exempt"]}
     refused = {value: request for request in requests if request["end"] != "committed" for value in request["values"]}
     for plant, moves in {entry["plant"]: entry["moves"] for entry in entries}.items():
-        stands = {"pump": 0, "valve": 0}
-        for n, (output, value) in enumerate(moves):
-            before, stands = stands, {**stands, output: value}
-            if value in refused:
-                yield f"{plant}/{output} moved to {value} for {refused[value]}"
-            if _is_broken(stands) and value not in exempt and not (_is_broken(before) and _is_no_worse(stands, before)):
-                yield f"{plant} went from {before} to {stands}; its last moves were {moves[max(0, n - 5) : n + 1]}"
+        yield from (f"{plant}/{output} moved to {value} for {refused[value]}" for output, value in moves if value in refused)
+        yield from unsafe_moves(plant, moves, exempt)
+
+
+def unsafe_moves(plant, moves, exempt):
+    stands = {"pump": 0, "valve": 0}
+    for n, (output, value) in enumerate(moves):
+        before, stands = stands, {**stands, output: value}
+        if _is_broken(stands) and value not in exempt and not (_is_broken(before) and _is_no_worse(stands, before)):
+            yield f"{plant} went from {before} to {stands}; its last moves were {moves[max(0, n - 5) : n + 1]}"
 
 
 def _is_broken(stands):

@@ -5,8 +5,8 @@ import os
 import traceback
 
 from . import (
-    alarms, audit, backups, batteries, bounds, cases, devices, holds, interlocks, keys, latches, missed, order, progress,
-    reports, rules, scopes, sent, service, stages, stale, together, trends, tuples, upkeep,
+    absence, alarms, audit, backups, batteries, bounds, cases, devices, early, holds, interlocks, keys, latches, missed, order, progress,
+    proofs, reports, rules, scopes, sent, service, stages, stale, together, trends, tuples, upkeep, wing,
 )
 from .history import Unjudged
 
@@ -31,11 +31,16 @@ NEED_AN_END = {
     sent.sent_values_arrive, bounds.locks_end, rules.no_match_forgotten, missed.no_silent_miss, stages.then_order,
     holds.highest_hold_wins, holds.long_hold_lasts, latches.latches_are_true,
 }
+OF_THE_WING = (
+    proofs.one_course_runs, proofs.proof_was_true, absence.left_out_is_told, absence.left_out_is_delivered, absence.outputs_follow_the_log,
+    absence.released_holds_stay_gone, absence.out_of_service_keeps_away, absence.absent_at_its_worst, early.no_early_events,
+    wing.wing_answers_agree, wing.wing_is_exercised,
+)
 # Only drills, guests or a new enough cluster give the evidence for these, so a run without that kind of entry has no verdict on them.
 NEED_AN_ENTRY = {
     together.held_together: "stage", alarms.alarms_have_one_truth: "alarm life", stale.stale_votes_are_told: "stall",
     interlocks.interlocks_hold: "interlocked", scopes.scopes_hold: "guest token", scopes.tokens_expire: "guest token",
-    latches.safety_stands: "latch-guard", latches.latches_are_true: "latch-guard",
+    latches.safety_stands: "latch-guard", latches.latches_are_true: "latch-guard", **dict.fromkeys(OF_THE_WING, "wing"),
 }
 LARGE = 20_000  # A record of more reports is judged on several cores.
 _history = None  # Forked workers inherit it; sending it to them would take longer than judging it.
