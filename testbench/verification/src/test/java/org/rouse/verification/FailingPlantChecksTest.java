@@ -188,15 +188,15 @@ class FailingPlantChecksTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true", "false, false"})
-    void timedHoldsMayStartWithoutADeviceThatWasLeftBehind(boolean wasAbsent, boolean isLegal) {
+    @CsvSource({"true, if able, true", "false, if able, false", "true, '', false"})
+    void timedHoldsMayStartWithoutADeviceThatWasLeftBehind(boolean wasAbsent, String ending, boolean isLegal) {
         if (wasAbsent) {
             shows("silent", 15_000);
         }
         Attempt origin = plant.client(
                 9_000,
                 NORMAL,
-                "may end apart; put a/damper ('v', 1) if able; then; hold a/fan ('v', 1) for 3s as client:ann; hold a/valve ('v', 1) for 3s as client:ann");
+                "may end apart; put a/damper ('v', 1) " + ending + "; then; hold a/fan ('v', 1) for 3s as client:ann; hold a/valve ('v', 1) for 3s as client:ann");
         RecordedOp put = origin.ops().get(0);
         plant.story
                 .without(DAMPER, DeviceLine.Event.ACT)

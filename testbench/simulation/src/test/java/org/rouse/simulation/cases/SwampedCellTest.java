@@ -87,6 +87,7 @@ class SwampedCellTest {
         assertThat(waitsMs(played, "admit").subList(64, badges))
                 .filteredOn(waitMs -> waitMs > 1_000)
                 .hasSizeLessThan(6);
+        assertThat(admitted(played)).isEqualTo(badges);
     }
 
     private void swamp(long seed, String radio) {
