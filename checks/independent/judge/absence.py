@@ -36,7 +36,8 @@ def left_out_is_told(history):
             yield f"{commit} left {op['bag']} out, and nobody had allowed that"
         if (parts := wing.last_parts(root)) and parts.get(op["bag"]) != "left-out":
             yield f"{commit} left {op['bag']} out, and its parts are {parts}"
-        settled = min((end.time for end in ends), default=wing.stock["t"]) - CLOCK_SLACK_S
+        newer = [other for other, each in wing.commands[op["bag"]] if other.index > commit.index and place(each) == place(op)]
+        settled = min((end.time for end in ends + newer), default=wing.stock["t"]) - CLOCK_SLACK_S  # The record of a replacement comes after it.
         for look in (look for look in wing.looks if commit.known < look["sent"] and look["t"] < settled):
             if not any(alarm[:2] == ["left-out", op["bag"]] for alarm in look["alarms"]):
                 yield f"{commit} still owed {op['bag']} its command at {look['t']:.3f}, and the alarms were {look['alarms']}"

@@ -57,6 +57,16 @@ class LeftOut(Absence):
         self.look(13, ALARM, term=2)
         self.breaks()
 
+    def test_the_alarm_may_close_with_the_newer_command(self):
+        self.replace(13, self.ask(10, put(7, left_out="silent")))
+        self.ask(11, put(8))
+        self.move(11.1, DAMPER, 8)
+        self.devices[DAMPER]["tuples"] = [["position", 8]]
+        look = self.look(12)
+        self.breaks()
+        look.update(sent=10.5, t=10.6)
+        self.breaks("left-out-is-told")
+
     def test_an_alarm_that_outlasts_the_delivery_fails(self):
         self.owe()
         self.last_alarms.append(ALARM)

@@ -196,7 +196,8 @@ class FailingPlantChecksTest {
         Attempt origin = plant.client(
                 9_000,
                 NORMAL,
-                "may end apart; put a/damper ('v', 1) " + ending + "; then; hold a/fan ('v', 1) for 3s as client:ann; hold a/valve ('v', 1) for 3s as client:ann");
+                "may end apart; put a/damper ('v', 1) " + ending
+                        + "; then; hold a/fan ('v', 1) for 3s as client:ann; hold a/valve ('v', 1) for 3s as client:ann");
         RecordedOp put = origin.ops().get(0);
         plant.story
                 .without(DAMPER, DeviceLine.Event.ACT)
