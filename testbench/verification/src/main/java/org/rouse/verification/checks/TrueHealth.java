@@ -31,7 +31,8 @@ final class TrueHealth {
     private TrueHealth() {}
 
     static void check(History history, Findings findings) {
-        history.devices().forEach(device -> judgeOrders(history, device, findings));
+        List<RecordLine.Order> orders = history.record().extras(RecordLine.Order.class);
+        history.devices().forEach(device -> judgeOrders(history, device, orders, findings));
         for (Commit commit : history.commits()) {
             for (RecordedOp op : commit.ops()) {
                 if (op.verb() == RecordedOp.Verb.RD && Names.isHealth(op.bag())) {
@@ -54,12 +55,13 @@ final class TrueHealth {
     }
 
     /** The other checks excuse much while the log has a device out of service, so that must rest on an order whose time is not long up. */
-    private static void judgeOrders(History history, DeviceHistory device, Findings findings) {
+    private static void judgeOrders(
+            History history, DeviceHistory device, List<RecordLine.Order> all, Findings findings) {
         Spans waived = history.absences().waived(device.name());
         Spans out = device.spec().outOfService()
                 ? waived
                 : history.outages().on(device, "out-of-service").union(waived);
-        List<RecordLine.Order> orders = history.record().extras(RecordLine.Order.class).stream()
+        List<RecordLine.Order> orders = all.stream()
                 .filter(order -> !order.accepted() && order.device().equals(device.name()) && order.forUs() > 0)
                 .toList();
         for (Spans.Span span : out.spans()) {

@@ -24,6 +24,7 @@ final class WholeStages {
     private final Sources sources;
     private final ReplayedPlant plant;
     private final DroppedParts dropped;
+    private final List<Commit> leavers;
 
     private WholeStages(History history, Findings findings) {
         this.history = history;
@@ -31,6 +32,7 @@ final class WholeStages {
         sources = new Sources(history);
         plant = new ReplayedPlant(history);
         dropped = new DroppedParts(history);
+        leavers = history.commits().stream().filter(Commit::leavesOut).toList();
     }
 
     static void check(History history, Findings findings) {
@@ -81,7 +83,8 @@ final class WholeStages {
         BagHistory.Use settler = plant.settler(origin, promised);
         int until =
                 settler == null ? history.commits().size() : settler.commit().index();
-        return history.commits().subList(origin.index(), until).stream()
+        return leavers.stream()
+                .filter(other -> other.index() >= origin.index() && other.index() < until)
                 .filter(other -> history.surelyBefore(origin, other.origin()))
                 .flatMap(other -> other.attempt().ops().stream().map(op -> new BagHistory.Use(other, op)))
                 .filter(use -> sources.leavesOutAgainst(use, promised))
