@@ -99,23 +99,36 @@ def _positions(wing, device):
 
 
 def outputs_follow_the_log(history):
-    """An output moves just as the commands that were carried out say, in their order, and never before one. A wiped device may skip some."""
+    """An output moves just as the commands that were carried out say, in their order, and never before one. A snapshot may skip some."""
     wing = wing_of(history)
     for device in (device for device in wing.stock["devices"] if wing.commands[device] or wing.printed(device, "act")):
         kills = [kill for kill in wing.all("killed") if kill["device"] == device]
-        is_wiped = any(kill["is_wiped"] for kill in kills)
+        snapshots = [line for line in wing.printed(device, "restore") if any(commit.time < line["t"] for commit, _ in wing.commands[device][:1])]
         carried = [(commit, op) for commit, op in wing.commands[device] if not op.get("left_out")]
-        owed_puts = [(commit, op) for commit, op in wing.commands[device] if is_wiped and op["op"] == "put"]  # A snapshot may have those.
         for position, line in wing.first_moves(device).items():
-            if position and not any(value(op) == position and commit.time - CLOCK_SLACK_S <= line["t"] for commit, op in carried + owed_puts):
+            is_given = any(value(op) == position and commit.time - CLOCK_SLACK_S <= line["t"] for commit, op in carried)
+            if position and not is_given and not _was_owed_at_a_snapshot(wing, line, snapshots):
                 yield f"{device} moved to {position} by {line['t']:.3f}, and nothing had given it that"
         wanted, moved = _changes(_output(stack) for stack in _stacks(op for _, op in carried)), _positions(wing, device)
         remaining = iter(wanted)
         is_in_order = all(position in remaining for position in moved)
         # A kill can fall between a move and its line, and the moves on either side may then merge.
-        if moved[-1] != wanted[-1] or not is_wiped and (not is_in_order or len(wanted) - len(moved) > 2 * len(kills)):
+        if moved[-1] != wanted[-1] or not snapshots and (not is_in_order or len(wanted) - len(moved) > 2 * len(kills)):
             at = next(n for n, pair in enumerate(itertools.zip_longest(wanted, moved)) if pair[0] != pair[1])
             yield f"{device} had to go through {wanted[max(0, at - 1) : at + 4]} and end at {wanted[-1]}, and went through {moved[max(0, at - 1) : at + 4]} to {moved[-1]}"
+
+
+def _was_owed_at_a_snapshot(wing, move, snapshots):
+    """A snapshot may carry out what is owed, ahead of its delivery. The join may have been logged at any time since the device came back."""
+    device = move["device"]
+    commands = [(commit, op) for commit, op in wing.commands[device] if not commit["was_left_out"]]
+    for snapshot in (line for line in snapshots if line["index"] < move["index"]):
+        back = max((entry["t"] for entry in wing.all("revived") if entry["device"] == device and entry["t"] < snapshot["t"]), default=0)
+        for n, (commit, op) in enumerate(commands):
+            if op.get("left_out") and value(op) == move["tuple"][1] and commit.time - CLOCK_SLACK_S <= snapshot["t"]:
+                if not any(place(each) == place(op) and newer.known < back for newer, each in commands[n + 1 :]):
+                    return True
+    return False
 
 
 def released_holds_stay_gone(history):
@@ -127,10 +140,8 @@ def released_holds_stay_gone(history):
         holds = {value(op): n for n, (_, op) in enumerate(commands) if op["op"] == "hold"}
         for line in (line for line in wing.printed(device, "act") if line["tuple"][1] in holds):
             n, back = holds[line["tuple"][1]], max((t for t in returns if t < line["t"]), default=0)
-            later = [(commit, op) for commit, op in commands[n + 1 :] if place(op) == place(commands[n][1]) and commit.time < line["t"]]
-            # A new hold of the same owner replaces an owed release.
-            standing = [(commit, op) for k, (commit, op) in enumerate(later) if not op.get("left_out") or all(each["op"] == "release" for _, each in later[k:])]
-            if releases := [commit for commit, op in standing if op["op"] == "release" and commit.known < back]:
+            later = [(commit, op) for commit, op in commands[n + 1 :] if place(op) == place(commands[n][1])]
+            if releases := [commit for commit, op in later if op["op"] == "release" and commit.known < back]:
                 yield f"{device} came back wiped at {back:.3f}, and by {line['t']:.3f} moved to {line['tuple'][1]}, which {releases[0]} had released"
 
 

@@ -140,6 +140,22 @@ class Wiped(Absence):
         self.move(5.1, DAMPER, 5)
         self.note("killed", 6, device=DAMPER, is_wiped=True)
         self.note("revived", 15, device=DAMPER)
+        self.line(15.9, DAMPER, "restore")
+
+    def owe_two_puts(self):
+        self.decide(19, release(), follows=self.ask(9, release(left_out="silent"))["txn"], was_left_out=True)
+        self.replace(11.1, self.ask(10, put(10, left_out="silent")))
+        self.deliver(20, self.ask(11, put(11, left_out="silent")), put(11), 11)
+
+    def test_a_snapshot_may_carry_out_what_is_owed(self):
+        self.owe_two_puts()
+        self.move(16, DAMPER, 11)
+        self.breaks()
+
+    def test_a_snapshot_with_a_command_that_was_replaced_fails(self):
+        self.owe_two_puts()
+        self.move(16, DAMPER, 10)
+        self.breaks("outputs-follow-the-log")
 
     def test_a_snapshot_without_the_released_hold_passes(self):
         self.deliver(20, self.ask(10, release(left_out="silent")), release(), 0)
