@@ -308,6 +308,7 @@
 - [Streams that nobody read filled the heap](interfaces/large-answers-fill-the-heap.md)
 - [A later hold beats a BACnet write to a higher slot](interfaces/later-hold-beats-a-bacnet-write.md)
 - [One long name held a node's API for 90 s](interfaces/long-name-of-marks-freezes-api.md)
+- [Misleading messages, and lesser mismatches with other systems (mended)](interfaces/misleading-messages-and-lesser-mismatches.md)
 - [Under a locale that the machine lacked, two keys became one](interfaces/missing-locale-merges-keys.md)
 - [One dead link halved the list of alarms on MQTT](interfaces/mqtt-alarm-list-halved-after-dead-link.md)
 - [A bridge's backlog hides an excursion](interfaces/mqtt-backlog-hides-an-excursion.md)

@@ -116,7 +116,8 @@ final class OpenIdClient {
             requireFresh(identity);
             Map<String, Object> claims = new HashMap<>(identity.toJSONObject());
             if (provider.getUserInfoEndpointURI() != null && !PersonClaims.areWhole(claims, settings)) {
-                userInfo(provider, tokens, identity).toJSONObject().forEach(claims::putIfAbsent);
+                userInfo(provider, tokens, identity, PersonClaims.haveGroups(claims, settings))
+                        .forEach(claims::putIfAbsent);
             }
             return claims;
         } catch (BadJOSEException | JOSEException forged) {
@@ -183,19 +184,24 @@ final class OpenIdClient {
         return tokens;
     }
 
-    private UserInfo userInfo(OIDCProviderMetadata provider, OIDCTokens tokens, IDTokenClaimsSet identity)
+    /** A provider may refuse its user info to this client. That is no obstacle if it is asked only for a better name. */
+    private Map<String, Object> userInfo(
+            OIDCProviderMetadata provider, OIDCTokens tokens, IDTokenClaimsSet identity, boolean isOptional)
             throws IOException, GeneralException {
         UserInfoResponse response = UserInfoResponse.parse(
                 send(new UserInfoRequest(checked(provider.getUserInfoEndpointURI()), tokens.getAccessToken())
                         .toHTTPRequest()));
         if (!response.indicatesSuccess()) {
+            if (isOptional) {
+                return Map.of();
+            }
             throw refused(response.toErrorResponse().getErrorObject());
         }
         UserInfo user = response.toSuccessResponse().getUserInfo();
         if (user == null || !user.getSubject().equals(identity.getSubject())) {
             throw new IOException("its user info is not plain JSON about the person who signed in");
         }
-        return user;
+        return user.toJSONObject();
     }
 
     private OIDCProviderMetadata discover() throws IOException, GeneralException {

@@ -21,8 +21,12 @@ final class PersonClaims {
     private PersonClaims() {}
 
     static boolean areWhole(Map<String, Object> claims, SignInSettings settings) {
-        return claim(claims, settings.groupsClaim()) != null
+        return haveGroups(claims, settings)
                 && claim(claims, settings.nameClaims().get(0)) != null;
+    }
+
+    static boolean haveGroups(Map<String, Object> claims, SignInSettings settings) {
+        return claim(claims, settings.groupsClaim()) != null;
     }
 
     static TokenGrant session(Map<String, Object> claims, SignInSettings settings, People people, Instant now) {
@@ -34,20 +38,23 @@ final class PersonClaims {
                 .map(PersonClaims::tokenName)
                 .orElseThrow(() -> refusal("the provider gave none of the claims " + settings.nameClaims()));
         Object said = claim(claims, settings.groupsClaim());
+        if (said == null && claim(claims, "_claim_names." + settings.groupsClaim()) != null) {
+            throw refusal(
+                    "the provider sent only a pointer to the groups of " + name
+                            + ", as Entra ID does above 200 groups; it must send just those that are assigned to this application");
+        }
         if (said == null) {
             throw refusal("the provider gave no claim " + Names.quoted(settings.groupsClaim()) + " for " + name);
         }
-        List<ScopedRole> roles = (said instanceof List<?> several ? several : List.of(said))
-                .stream()
-                        .flatMap(group ->
-                                settings
-                                        .groups()
-                                        .getOrDefault(Spelling.composed(String.valueOf(group)), List.of())
-                                        .stream())
-                        .distinct()
-                        .toList();
+        List<?> groups = said instanceof List<?> several ? several : List.of(said);
+        List<ScopedRole> roles = groups.stream()
+                .flatMap(group ->
+                        settings.groups().getOrDefault(Spelling.composed(String.valueOf(group)), List.of()).stream())
+                .distinct()
+                .toList();
         if (roles.isEmpty()) {
-            throw refusal(name + " is in no group that has a role");
+            throw refusal(name + " is in no group that has a role"
+                    + (groups.isEmpty() ? "" : " (the provider sent " + Names.quoted(groups.toString()) + ")"));
         }
         if (roles.size() > TokenGrant.MOST_ROLES) {
             throw refusal("the groups of " + name + " have more than " + TokenGrant.MOST_ROLES + " roles");

@@ -29,8 +29,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.rouse.coordinator.catalog.People;
+import org.rouse.coordinator.proto.Directory;
 
-/** The provider is a mock on loopback that ignores the prompt. */
+/** The provider is a mock on loopback that ignores the prompt, and refuses its user info. */
 class OpenIdClientTest {
     private static final URI REDIRECT = URI.create("http://127.0.0.1/back");
 
@@ -39,17 +41,27 @@ class OpenIdClientTest {
             HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final String issuer = "http://127.0.0.1:" + provider.getAddress().getPort();
     private final Map<String, String> pages = new ConcurrentHashMap<>();
+    private final SignInSettings settings = new SignInSettings(
+            URI.create(issuer),
+            "rouse",
+            "",
+            "openid",
+            List.of("preferred_username", "sub"),
+            "groups",
+            Duration.ofHours(1),
+            null,
+            Map.of());
 
     OpenIdClientTest() throws IOException, JOSEException {
         pages.put("/.well-known/openid-configuration", """
                 {"issuer": "AT", "authorization_endpoint": "AT/auth", "token_endpoint": "AT/token", "jwks_uri": "AT/keys",
-                 "subject_types_supported": ["public"]}""".replace("AT", issuer));
+                 "userinfo_endpoint": "AT/user", "subject_types_supported": ["public"]}""".replace("AT", issuer));
         pages.put("/keys", new JWKSet(key).toString());
         provider.createContext("/", exchange -> {
             byte[] page =
                     pages.getOrDefault(exchange.getRequestURI().getPath(), "{}").getBytes(UTF_8);
             exchange.getResponseHeaders().add("Content-Type", "application/json");
-            exchange.sendResponseHeaders(200, page.length);
+            exchange.sendResponseHeaders(exchange.getRequestURI().getPath().equals("/user") ? 401 : 200, page.length);
             exchange.getResponseBody().write(page);
             exchange.close();
         });
@@ -68,17 +80,31 @@ class OpenIdClientTest {
         assertThatThrownBy(() -> signIn(null)).hasMessageContaining("no auth_time");
     }
 
+    @Test
+    void refusedUserInfoStopsOnlyASignInWithoutGroups() throws Exception {
+        assertThat(signIn(Duration.ZERO, List.of("nurses"))).containsEntry("groups", List.of("nurses"));
+        assertThatThrownBy(() -> signIn(Duration.ZERO, null)).hasMessageContaining("refused the sign-in: HTTP 401");
+    }
+
+    @Test
+    void aRefusalSaysWhatCameInPlaceOfAKnownGroup() {
+        assertThatThrownBy(() -> session(Map.of("sub", "ann", "groups", List.of("/facilities"))))
+                .hasMessageContaining("the provider sent '[/facilities]'");
+        assertThatThrownBy(() -> session(Map.of("sub", "ann", "_claim_names", Map.of("groups", "src1"))))
+                .hasMessageContaining("only a pointer to the groups of ann");
+    }
+
+    private void session(Map<String, Object> claims) {
+        PersonClaims.session(claims, settings, new People(Directory.getDefaultInstance()), Instant.EPOCH);
+    }
+
     private Map<String, Object> signIn(@Nullable Duration ago) throws JOSEException, ParseException {
-        OpenIdClient client = new OpenIdClient(new SignInSettings(
-                URI.create(issuer),
-                "rouse",
-                "",
-                "openid",
-                List.of("sub"),
-                "groups",
-                Duration.ofHours(1),
-                null,
-                Map.of()));
+        return signIn(ago, List.of("nurses"));
+    }
+
+    private Map<String, Object> signIn(@Nullable Duration ago, @Nullable List<String> groups)
+            throws JOSEException, ParseException {
+        OpenIdClient client = new OpenIdClient(settings);
         CodeVerifier verifier = new CodeVerifier();
         AuthenticationRequest request = AuthenticationRequest.parse(client.start(REDIRECT, verifier));
         assertThat(request.getMaxAge()).isPositive();
@@ -89,6 +115,7 @@ class OpenIdClientTest {
                         .issuer(issuer)
                         .audience("rouse")
                         .subject("ann")
+                        .claim("groups", groups)
                         .claim("iat", nowS)
                         .claim("exp", nowS + 60)
                         .claim("nonce", request.getNonce().getValue())

@@ -1,6 +1,7 @@
 package org.rouse.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -74,6 +75,12 @@ class ReturnedDeviceTest {
         shop.pass(10);
         assertThat(shop.holds()).isEmpty();
         assertThat(shop.alarms("b1")).doesNotContain("orphan");
+    }
+
+    @Test
+    void theRefusalToTakeAHeldDeviceOutFirstOffersWhatNeedsNoVote() {
+        assertThatThrownBy(() -> shop.apply(site(RULES, true)))
+                .hasMessageContaining("to release it; if the device is dead, pass --abandon-holds");
     }
 
     @Test

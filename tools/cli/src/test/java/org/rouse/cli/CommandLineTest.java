@@ -88,6 +88,22 @@ class CommandLineTest {
     }
 
     @Test
+    void keysFromAFolderWarnUnlessItNamesTheUnit() throws IOException {
+        Path folder = scratch.resolve("credentials");
+        rouse("init", folder, "--site", site);
+        assertThat(rouse("keys", "b1/fan", "--site", site, "--credentials", folder)
+                        .err())
+                .contains("the first unit's keys");
+
+        Files.writeString(
+                site.resolve("devices.csv"),
+                "device,gateway,wake_period_s,on_demand,hardware_id\nb1/fan,b1/gw-a,5,yes,f4:ce:36:00:1a:2b:3c:4d\n");
+        Ran named = rouse("keys", "b1/fan", "--site", site, "--credentials", folder);
+        assertThat(named.out()).contains("f4:ce:36");
+        assertThat(named.err()).isEmpty();
+    }
+
+    @Test
     void anInitThatFailsHalfwayDoesNotSayThatNothingChanged() throws IOException {
         Path folder = scratch.resolve("credentials");
         assertThat(rouse("init", folder, "--site", site).code()).isZero();

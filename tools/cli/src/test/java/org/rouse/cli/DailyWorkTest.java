@@ -262,6 +262,24 @@ class DailyWorkTest {
     }
 
     @Test
+    void anEmptyHistoryTellsAMisspeltPathFromAQuietOne() {
+        assertThat(rouse("history", "purge:b01/c01/lab-99")).satisfies(misspelt -> {
+            assertThat(misspelt.err()).contains("Check the name", "did you mean purge:b01/c01/lab-");
+            assertThat(misspelt.code()).isOne();
+        });
+        for (String quiet : List.of("purge:b01/c01/lab-1", "b01/c01/lab-1", "b01/c01/lab-1/fan", "purge", "a-key")) {
+            Ran ran = rouse("history", quiet, "--since", "3d", "--until", "2d");
+            assertThat(ran.out()).contains("Nothing in that time has the name '" + quiet);
+            assertThat(ran.code()).as(quiet + ran.err()).isZero();
+        }
+    }
+
+    @Test
+    void theTrendOfAStoreBagPointsToItsHistory() {
+        assertThat(rouse("trend", "b01/notes").err()).contains("is a store bag", "'rouse history b01/notes'");
+    }
+
+    @Test
     void anExportIsWholeOrSaysThatItWasCutShort() {
         for (int number = 0; number < 51; number++) {
             rouse("put", "b01/notes", "(\"exported\", " + number + ")");

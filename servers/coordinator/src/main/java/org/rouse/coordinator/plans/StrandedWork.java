@@ -184,10 +184,18 @@ public final class StrandedWork {
                 .map(hold -> (hold.getOwner().isEmpty() ? "an earlier rule or client" : hold.getOwner()) + " holds "
                         + hold.getPoint() + " of "
                         + hold.getDevice() + ", and " + fate(hold)
-                        + "; let it end first, or end it with: rouse txn --priority "
+                        + (goesOutOfService(hold.getDevice())
+                                ? "; if the device is dead, pass --abandon-holds, since a release needs its vote"
+                                : "")
+                        + "; if it still answers, let the hold end first, or end it with: rouse txn --priority "
                         + hold.getPriority() + " 'release " + hold.getDevice() + " (\"" + hold.getPoint() + "\")"
                         + (hold.getOwner().isEmpty() ? "" : " as " + hold.getOwner()) + "'")
                 .toList();
+    }
+
+    private boolean goesOutOfService(String device) {
+        Change change = changes.get(device);
+        return change != null && change.after != null && change.after.getOutOfService();
     }
 
     private void compare(PlanChange plan) {

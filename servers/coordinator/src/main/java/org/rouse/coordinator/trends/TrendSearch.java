@@ -99,6 +99,14 @@ public final class TrendSearch {
                         .build();
             }
         }
+        for (Subject subject : inSite.isEmpty() ? readings : List.<Subject>of()) {
+            if (plan.stores().contains(subject.device)) {
+                return ShardReply.newBuilder()
+                        .setNotFound(subject.device + " is a store bag, and only devices have trends; 'rouse history "
+                                + subject.device + "' shows what changed it")
+                        .build();
+            }
+        }
         String hint = inSite.isEmpty()
                 ? readings.stream()
                         .map(subject -> plan.suggestion(subject.device))

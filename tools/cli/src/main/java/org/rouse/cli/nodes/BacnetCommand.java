@@ -71,6 +71,7 @@ public final class BacnetCommand implements Callable<Integer> {
             throw Exit.badInput(
                     "give --bacnet-listen this machine's address on the BACnet network; whoever can reach it can read every point");
         }
+        bacnet.warning().ifPresent(output::progress);
         for (String writer : writers) {
             if (UdpAddress.parse(writer)
                     .filter(address -> address.ip().equals(writer))

@@ -1,5 +1,6 @@
 package org.rouse.cli.nodes;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rouse.bacnet.link.BacnetNode;
 import org.rouse.node.BacnetAccess;
@@ -10,12 +11,14 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Where a command is on its BACnet/IP network. Nothing is broadcast unless one of these options asks for it. */
 public final class BacnetOptions {
+    private static final String EVERY_ADDRESS = "0.0.0.0";
+
     @Option(
             names = "--bacnet-listen",
             paramLabel = "IP[:PORT]",
             converter = Address.class,
             description =
-                    "This machine's own BACnet/IP address. With --bacnet-broadcast it is 0.0.0.0 and that port, since most devices answer a broadcast with one.")
+                    "This machine's own BACnet/IP address. With --bacnet-broadcast, leave it out: it is then 0.0.0.0 and that port, since most devices answer a broadcast with one.")
     private @Nullable UdpAddress listen;
 
     @Option(
@@ -44,9 +47,22 @@ public final class BacnetOptions {
         }
     }
 
+    /** On Linux a socket that is bound to one address gets no broadcasts. It is no mistake, since some peers answer directly. */
+    public Optional<String> warning() {
+        return listen == null
+                        || broadcast == null
+                        || broadcast.isLoopback()
+                        || listen.ip().equals(EVERY_ADDRESS)
+                ? Optional.empty()
+                : Optional.of(
+                        "Warning: with --bacnet-listen " + listen
+                                + ", no broadcast is heard, and most devices use one for"
+                                + " Who-Is and I-Am. Leave that option out, so that --bacnet-broadcast listens on every address.");
+    }
+
     public BacnetAccess access() {
         UdpAddress own = listen == null && broadcast != null && !broadcast.isLoopback()
-                ? new UdpAddress("0.0.0.0", broadcast.port())
+                ? new UdpAddress(EVERY_ADDRESS, broadcast.port())
                 : listen;
         return new BacnetAccess(own, new BacnetNode.Broadcasts(broadcast, bbmd));
     }

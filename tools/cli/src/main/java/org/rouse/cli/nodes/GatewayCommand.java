@@ -67,6 +67,7 @@ public final class GatewayCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        bacnet.warning().ifPresent(output::progress);
         ClusterFile file = ClusterFile.read(cluster);
         GatewayShell shell = GatewayShell.start(
                 new GatewayShell.Settings(

@@ -51,6 +51,7 @@ public final class DiscoverCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        bacnet.warning().ifPresent(output::progress);
         if (hosts.isEmpty() && bacnet.access().broadcasts().equals(BacnetNode.Broadcasts.NONE)) {
             throw Exit.badInput("say where to look: give controllers' addresses, --bacnet-broadcast or --bacnet-bbmd");
         }

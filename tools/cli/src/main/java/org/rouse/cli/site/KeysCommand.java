@@ -50,7 +50,8 @@ public final class KeysCommand implements Callable<Integer> {
     @Mixin
     private Terminal output;
 
-    private record Unit(String device, String cell, long hardwareId) {}
+    /** {@code isAssumed} if it is taken to be the first unit, which only the cluster could confirm. */
+    private record Unit(String device, String cell, long hardwareId, boolean isAssumed) {}
 
     private record Keys(String device, String cell, String hardwareId, String deviceKey, String cellKey) {}
 
@@ -67,8 +68,10 @@ public final class KeysCommand implements Callable<Integer> {
         }
         List<Glob> globs = names.stream().map(Glob::new).toList();
         List<Keys> keys = new ArrayList<>();
+        int assumed = 0;
         for (Unit unit : units) {
             if (globs.stream().anyMatch(glob -> covers(glob, unit.device))) {
+                assumed += unit.isAssumed ? 1 : 0;
                 DeviceKeys its = credentials.cellSecret(unit.cell).keysOf(unit.hardwareId);
                 keys.add(new Keys(
                         unit.device,
@@ -86,14 +89,19 @@ public final class KeysCommand implements Callable<Integer> {
                                         + String.join(
                                                 ",", row.device, row.cell, row.hardwareId, row.deviceKey, row.cellKey))
                                 .collect(joining()));
+        if (assumed > 0) {
+            output.progress("For " + Terminal.count(assumed, "device")
+                    + " with no hardware_id, these are the first unit's keys. 'rouse replace' shuts that unit out,"
+                    + " so after it leave out --site.");
+        }
         return Exit.FINE;
     }
 
     private List<Unit> inForce() throws IOException {
         return AllDevices.of(cluster.client()).stream()
                 .filter(device -> device.hardwareId() != null)
-                .map(device ->
-                        new Unit(device.name(), device.cell(), HardwareId.parse(requireNonNull(device.hardwareId()))))
+                .map(device -> new Unit(
+                        device.name(), device.cell(), HardwareId.parse(requireNonNull(device.hardwareId())), false))
                 .toList();
     }
 
@@ -103,7 +111,8 @@ public final class KeysCommand implements Callable<Integer> {
                 .map(device -> new Unit(
                         device.name(),
                         device.cell(),
-                        requireNonNullElseGet(device.hardwareId(), () -> HardwareId.of(device.name()))))
+                        requireNonNullElseGet(device.hardwareId(), () -> HardwareId.of(device.name())),
+                        device.hardwareId() == null))
                 .toList();
     }
 

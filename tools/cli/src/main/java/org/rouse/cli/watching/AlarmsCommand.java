@@ -211,7 +211,8 @@ public final class AlarmsCommand implements Callable<Integer> {
         }
     }
 
-    private static String post(Webhook webhook) {
+    private static String post(Webhook webhook) throws InterruptedException {
+        webhook.pauseAsAsked();
         try {
             webhook.post();
             return "";

@@ -1,5 +1,7 @@
 package org.rouse.cli.watching;
 
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -14,8 +16,10 @@ import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.SiteTimes;
 import org.rouse.cli.terminal.Terminal;
 import org.rouse.client.Actions;
+import org.rouse.client.RejectedException;
 import org.rouse.client.RouseClient;
 import org.rouse.client.Status;
+import org.rouse.rules.Names;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,7 +29,7 @@ import picocli.CommandLine.Parameters;
         name = "history",
         description = "Show past decisions, acknowledgements and edits, and the token behind each, the newest last.",
         footer =
-                "%nIt exits with 1 if some of that time is no longer kept by any member that answers, or if the limit cuts a --csv short.")
+                "%nIt exits with 1 if some of that time is no longer kept by any member that answers, if the limit cuts a --csv short, or if it finds nothing under a path that the site lacks.")
 @SuppressWarnings("NullAway.Init")
 public final class HistoryCommand implements Callable<Integer> {
     private static final int USUAL = 50;
@@ -106,14 +110,44 @@ public final class HistoryCommand implements Callable<Integer> {
             output.progress("This may not be all: it stops at the newest " + limit
                     + ". Take the rest with --until, or a higher --limit.");
         }
-        return recalled.missed().isEmpty() && unseen.isEmpty() && actions.forgottenUntil() == null && !(cut && csv)
-                ? Exit.FINE
-                : Exit.FAILED;
+        if (!recalled.missed().isEmpty() || !unseen.isEmpty() || actions.forgottenUntil() != null || (cut && csv)) {
+            return Exit.FAILED;
+        }
+        String unknown = shown.isEmpty() ? whyUnknown(client, status) : null;
+        if (unknown != null) {
+            output.progress("Check the name, since " + unknown);
+        }
+        return unknown == null ? Exit.FINE : Exit.FAILED;
     }
 
-    private static String text(List<AuditEntry> entries) {
-        return entries.isEmpty()
+    /** Null unless the name is a path that the site is known to lack. Any other name may be a key's or a token's. */
+    private @Nullable String whyUnknown(RouseClient client, Status status) {
+        if (!name.contains("/") || status.buildings().stream().anyMatch(building -> building.leader() == null)) {
+            return null;
+        }
+        try {
+            client.why(name);
+            return null;
+        } catch (RejectedException rejected) {
+            return rejected.status() == HTTP_NOT_FOUND && !isZone(client) ? rejected.getMessage() : null;
+        }
+    }
+
+    private boolean isZone(RouseClient client) {
+        try {
+            client.zones(name, "", 1);
+            return true;
+        } catch (RejectedException noZone) {
+            return false;
+        }
+    }
+
+    private String text(List<AuditEntry> entries) {
+        if (!entries.isEmpty()) {
+            return entries.stream().map(AuditEntry::text).collect(Collectors.joining("\n"));
+        }
+        return name.isEmpty()
                 ? "Nothing was decided in that time."
-                : entries.stream().map(AuditEntry::text).collect(Collectors.joining("\n"));
+                : "Nothing in that time has the name " + Names.quoted(name) + ".";
     }
 }

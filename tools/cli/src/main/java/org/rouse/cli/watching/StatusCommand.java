@@ -1,11 +1,13 @@
 package org.rouse.cli.watching;
 
 import java.io.IOException;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.rouse.cli.asking.AllDevices;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.terminal.Columns;
@@ -76,7 +78,7 @@ public final class StatusCommand implements Callable<Integer> {
         }
         String heading = "As " + status.node() + " sees it. The catalog's leader is "
                 + Objects.requireNonNullElse(status.catalogLeader(), "UNKNOWN") + ".\nWith "
-                + Terminal.count(status.replicas(), "replica") + " of each shard, the cluster can bear "
+                + replicas(status) + " of each shard, the cluster can bear "
                 + (status.failuresToSpare() == 0
                         ? "NO more failures"
                         : Terminal.count(status.failuresToSpare(), "more failure"))
@@ -89,6 +91,19 @@ public final class StatusCommand implements Callable<Integer> {
                 ? heading + "There is no site yet; use 'rouse apply'."
                 : heading + "Site version " + status.siteVersion() + "\n" + buildings(status) + "\n\n"
                         + Versions.of(status) + notes(status);
+    }
+
+    /** A building may have another number than the cluster's. One that is moving has members at both places. */
+    static String replicas(Status status) {
+        IntSummaryStatistics counts = IntStream.concat(
+                        IntStream.of(status.replicas()),
+                        status.buildings().stream()
+                                .filter(building -> !building.moving()
+                                        && !building.members().isEmpty())
+                                .mapToInt(building -> building.members().size()))
+                .summaryStatistics();
+        return (counts.getMin() == counts.getMax() ? "" : counts.getMin() + " to ")
+                + Terminal.count(counts.getMax(), "replica");
     }
 
     private static Columns buildings(Status status) {

@@ -73,6 +73,11 @@ final class Webhook {
         follow(now);
     }
 
+    /** Comes before a post, so that the post has what is news after the pause. */
+    void pauseAsAsked() throws InterruptedException {
+        receiver.pauseAsAsked();
+    }
+
     /** Posts all that is news, a part at a time. */
     void post() throws IOException {
         for (News news = news(); news != null; news = news.isAll ? null : news()) {

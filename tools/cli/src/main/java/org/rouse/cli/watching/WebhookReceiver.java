@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import okhttp3.Credentials;
 import okhttp3.HttpUrl;
 import okhttp3.MediaType;
@@ -19,8 +20,12 @@ import org.rouse.cli.terminal.Exit;
 final class WebhookReceiver {
     private static final MediaType JSON = MediaType.get("application/json");
 
+    /** Alarms are urgent, so a longer {@code Retry-After} is cut to this. */
+    private static final long LONGEST_PAUSE_S = 60;
+
     private final Request target;
     private final OkHttpClient http;
+    private long pauseS;
 
     WebhookReceiver(String text, Duration patience) {
         this(text, List.of(), patience);
@@ -63,6 +68,12 @@ final class WebhookReceiver {
                 .build();
     }
 
+    /** Sleeps for the seconds that the last refusal asked for in {@code Retry-After}, if it did. */
+    void pauseAsAsked() throws InterruptedException {
+        TimeUnit.SECONDS.sleep(pauseS);
+        pauseS = 0;
+    }
+
     /** Returns once a whole 2xx answer has come. */
     void post(String json) throws IOException {
         RequestBody body = RequestBody.create(json.getBytes(StandardCharsets.UTF_8), JSON);
@@ -71,6 +82,10 @@ final class WebhookReceiver {
                 http.newCall(target.newBuilder().post(body).build()).execute()) {
             answer.body().source().readAll(Okio.blackhole());
             status = answer.code();
+            String asked = answer.header("Retry-After");
+            if (!answer.isSuccessful() && asked != null && asked.matches("\\d{1,9}")) {
+                pauseS = Math.min(Long.parseLong(asked), LONGEST_PAUSE_S);
+            }
         } catch (InterruptedIOException late) {
             throw new IOException("the webhook did not finish its answer in " + http.callTimeoutMillis() + " ms", late);
         } catch (IOException failed) {

@@ -23,4 +23,19 @@ class PlaceTablesTest {
                 .containsPattern("near +nothing")
                 .containsPattern("far +UNKNOWN");
     }
+
+    @Test
+    void theReplicasOfASmallSiteCountBesideTheClusters() {
+        assertThat(replicasWith(List.of("far"), false)).isEqualTo("1 to 3 replicas");
+        assertThat(replicasWith(List.of("a", "b", "c"), false)).isEqualTo("3 replicas");
+        assertThat(replicasWith(List.of("a", "b", "c", "far"), true)).isEqualTo("3 replicas");
+    }
+
+    private static String replicasWith(List<String> members, boolean moving) {
+        Status.Building building = new Status.Building(
+                "b", "north", moving, false, members, null, null, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, null, null,
+                null, List.of(), List.of(), List.of(), null);
+        return StatusCommand.replicas(
+                new Status("a", 1, 6, "a", 3, 0, List.of(), null, List.of(), List.of(building), null));
+    }
 }

@@ -31,6 +31,7 @@ class WebhookReceiverTest {
         server.createContext("/", exchange -> {
             posts.add(exchange);
             exchange.getResponseHeaders().add("location", "/elsewhere");
+            exchange.getResponseHeaders().add("retry-after", "1");
             exchange.sendResponseHeaders(status, -1);
             exchange.close();
         });
@@ -61,6 +62,18 @@ class WebhookReceiverTest {
         assertThatThrownBy(() -> new WebhookReceiver("http://" + address(), PATIENCE).post("{}"))
                 .hasMessageContaining("307");
         assertThat(posts).hasSize(1);
+    }
+
+    @Test
+    void aRefusalWithRetryAfterPausesTheNextPost() throws InterruptedException {
+        WebhookReceiver receiver = new WebhookReceiver("http://" + address(), PATIENCE);
+        status = 429;
+        assertThatThrownBy(() -> receiver.post("{}")).hasMessageContaining("429");
+
+        long startNs = System.nanoTime();
+        receiver.pauseAsAsked();
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isGreaterThan(Duration.ofMillis(990));
     }
 
     @Test
