@@ -80,7 +80,7 @@ class WithTheDemoTest(DemoCase):
         self.reader.follow("README.md", "rouse txn", r"(?s)committed.*fan is applied")
         self.reader.follow("docs/reference/command-line.md", "rouse put", r"(?s)committed.*fan is applied")
         self.reader.follow("docs/reference/api.md", "curl", '"outcome":"committed"')
-        self.reader.follow("docs/guide/console.md", "rouse batteries", "purge:b01")
+        self.reader.follow("docs/guide/batteries.md", "rouse batteries", "purge:b01")
 
     def test_the_bridge(self):
         broker = Program(self.reader.folder / "broker.log", [MOSQUITTO, "-p", self.reader.ports["1883"]])

@@ -58,3 +58,18 @@ another transaction and 7 had to vote again. `--wired` held none, so only `Wired
 
 The leader's tick used to review every unfinished commit, twenty times a second. It now reviews one when a fact changes it, or when a time of its own has come: the end of a pause between attempts,
 the end of a proof, or the moment to date it. Two changes had relied on that walk, and now say so themselves: a parcel's receipt, and the start of a timed stage.
+
+## Follow-ups, in 0.5.0
+
+The devices of all stages vote, but only the first stage is applied at the commit. Each shard logs what it still owes.
+When the home learns that a stage is complete everywhere, the next is carried out by one transaction, the **follow-up**.
+The shard that has all of its bags runs it, or else the home does. In each shard, the log entry that commits it also
+removes that work from what is owed, so nothing is done twice. Only a device that does not answer is left for later.
+
+A later stage's devices stay locked for up to 3 s after the commit, and the follow-up takes over their votes. It is
+judged and logged like any other, so a stage usually costs one frame up, one log entry and one frame down. These locks
+are in no log entry. The leader releases one as soon as another transaction asks its device, and the follow-up then asks
+afresh. So it does after a change of leader or gateway, after a proof, and for a device that is in two stages or is also read.
+
+A command that says `if able` is claimed but not put to the vote if the log says that its device is absent. The shard owes it in a stage
+of its own, for which no other waits, and a follow-up delivers it.

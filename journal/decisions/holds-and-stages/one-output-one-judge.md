@@ -48,3 +48,21 @@ Putting holds and latches side by side showed that [a rename cleared only one of
 
 `OutputFuzzTest` plays 400 steps a seed against `PlainOutput`, a model of the manual's rules for holds, latches and stages. It compares each judgment, and each output after each step. 1,500 seeds agreed, and it catches six planted bugs.
 Its transactions have one command each, and it has no interlock and no full device. `SeededInterlocksTest`, `OwedRoomTest` and `soak --plant` cover those.
+
+## The clauses, in 0.5.0
+
+The first clause that objects gives the answer.
+
+| Clause | Stops a command that |
+|---|---|
+| `StageClause.spent` | belongs to a stage which no longer owes it |
+| `LatchClause` | would undo a `safety` put without naming it |
+| `HoldClause` | a hold would mask, or whose `rd` a hold contradicts |
+| `RoomClause.forSafety` | would leave its device no room for a `safety` command |
+| `InterlockClause` | could make an interlock true |
+| `StageClause.kept` | would take the place of an owed one |
+| `RoomClause.forStages` | would leave no room for an owed one |
+
+An `Allow` has all that the commit must do: the holds that it ends, and the interlocks that it is exempt from. Both are
+logged, so a new leader raises the same alarms. `shard.participant.BranchGuard` calls the judge and carries out its answer. To
+add a rule about outputs, add a clause to the list in `Judge`, and teach it to `OutputFuzzTest`.

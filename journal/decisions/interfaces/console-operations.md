@@ -59,3 +59,10 @@ The night shift's test compares the two byte for byte.
 - "Ask again" closed its own outcome. The redrawing turned the button into the one that closes while the handler was still reading it. A scripted test found that.
 - On a phone a value stood one letter to a line, while the test that nothing scrolls sideways passed. Only the screenshot showed it. The test now measures those cells.
 - The test first expected a line up to the moment when the gateway froze. A gap starts at the log's last word of the device, which was the reading itself.
+
+## Small guards and marks, in 0.5.0
+
+A row stays put under the pointer or the focus, and a button ignores a press if it has just taken another's place, or the first half of a double tap uncovered it.
+
+After the alarms of a whole building or cell come the unacknowledged, the worst and newest first. An exception that a newer one overlaps is marked "overridden".
+In a timeline, a device that only read is "let go", and the time at which one acted is its gateway's estimate.

@@ -38,3 +38,14 @@ No honest cell reached the ration for samples in `outage`, `power-back`, `all-at
 
 Two gateways were also too few to halt a building. A thief has its cell's secret, so within radio range it can feed forged devices to the
 honest backup. The test is now whether one gateway has the secrets of all the witnesses. That was found by reading, and is tested only in `DevicesAheadTest`.
+
+## Details of trust, in 0.5.0
+
+- A gateway cannot have a name like a coordinator's, and its certificate is no good for a server. Gateways listen on no TCP port.
+- A node that dials a coordinator checks that it reached the one it meant.
+- A gateway reaches only the directory and the shards' cell mailboxes, and a shard hears it only for its own cell and those that
+  it backs up. Its messages wait in a queue apart from the coordinators'.
+- A coordinator is heard only while the catalog lists it.
+
+Gateways keep a revocation on disk. The command line and the Java client ask the four coordinators next to the one in doubt, and the rest if those are silent.
+Each renewal has a higher number than the last, which `authority/` keeps. `checks/demo/test_stolen_gateway.py` tries eleven kinds of lie and flood on a running cluster, while it times a rule of another cell.

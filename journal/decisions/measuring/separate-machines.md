@@ -118,3 +118,40 @@ The isolation in run 29 was noted about 0.35 s after it began. The report's 807 
 No machines could be had after run 30. So the final code has no run here, and the tenfold campus was not played in this series.
 
 Run 27 was also checked in slices, which found the same firings and the same four violations as the whole.
+
+## A run by hand, in 0.5.0
+
+Write a hosts file that says what each machine runs. One machine is the `runner`, which keeps time and sends the
+requests. The test bench's UDP ports have no authentication, so use a private network.
+
+```
+machine,address,runs
+desk,desk.example:7600,runner
+one,one.example:7500,coordinator-1
+two,two.example:7500,coordinator-2
+three,three.example:7500,coordinator-3
+east,east.example:7700,b01/*/gw
+west,west.example:7700,b02/c01/gw b02/c02/gw
+```
+
+```sh
+./rouse generate campus-peak campus --cells 4 --buildings 2 --load 0.1
+./rouse init credentials --site campus/site --coordinators 3 --host one.example,two.example,three.example
+# Give each machine the scenario, the hosts file, and its own folders of credentials/ (the runner's is client/).
+./rouse host campus --hosts hosts.csv --machine east --data data --out record     # on each, in any order
+# When they have ended, gather every record/parts/ into the runner's record/parts/.
+./rouse faults faults.csv --hosts hosts.csv --out record                          # if you caused any
+./rouse verify record
+```
+
+The scenario cannot list faults or use `clock`. Cause faults yourself, and list them in a table like the one below, so
+that the checks allow for them. After a power cut, run the same `host` command again. Its `--out` folder must not lose
+any writes.
+
+```
+machine,do,from,to
+one,kill,2026-01-05T09:00:30.2Z,2026-01-05T09:00:36Z
+```
+
+`rouse verify` needs about 13 GiB for 300,000 firings, and `benchmarks/slice-record` splits a larger record.
+`benchmarks/separate-machines` automates these steps for a health system.

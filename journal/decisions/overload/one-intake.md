@@ -75,3 +75,19 @@ One run of `leader --cells 30 --cores 0.3 --carries 100 --times 8` with both, on
 | [two-counter-jam](../../open-bugs/two-counter-jam.md) | Each firing holds both counters for a round trip. That needs additions that commute, and no rationing helps. |
 | [unblamed-error-leaves-no-leader](../../open-bugs/unblamed-error-leaves-no-leader.md) | A leader that has failed to take over does not know what is prepared, so it cannot serve safely. |
 | [The hospital with 599 failovers](../../runs/where-the-time-goes.md) | Not traced. A room's match there lasts as little as a second, so any longer stall loses firings, each with a record. |
+
+## Threads and turns, in 0.5.0
+
+A coordinator normally handles each message from start to finish on one thread, and adds up to seven more when work
+queues up. A busy building keeps its thread, and uses one core at a time. Each 400 gateways beyond the first 400 get a
+thread for their sockets, up to three. All shards on a coordinator write their logs together every
+4 ms, but `safety` rules and clients' transactions are normally written at once.
+
+An overloaded leader finishes what it has begun before starting more. New work waits without locking anything. Each kind
+(requests, reads, transactions and devices' reports) gets about 20 ms at a stretch, and then lets votes, commits and
+`safety` work pass. A request that is still unread a second before its deadline is refused with `overload`.
+
+A leader that stays behind allows only as many rounds at once as it can finish promptly. The other reports wait, and are
+not logged, so they cost little. The newest goes first, and those that only `comfort` rules read go last.
+A newer reading may replace an older one. Gateways then send reports in fewer
+batches. A rule that keeps waiting records an abort about every 20 s.

@@ -152,3 +152,19 @@ A device is reported `silent` once it has answered nothing for 1.5 s, and loss a
 after each pause. That is a sixth of its silence up to 3 s, grows again after 100 s, and is 90 s from nine minutes on. When a cell is heard again after a jam, its silent devices get 24 tries at once. It is also told to stop answering calls, so a
 device that hears but is never heard stays inside its allowance. Its first frame ends the silence. A `safety` rule that needs it
 brings six tries at once, ahead of all other work.
+
+## Special cases, in 0.5.0
+
+Acknowledgements can wait a
+few seconds to share a later frame. If a client or a `then` waits for one, it comes at once and in copies, and the commit
+is repeated until it has. Below `safety`, that may cost a tenth of a day's allowance in an hour. Meanwhile the next stage's devices stay locked, and nap if the leader is far away.
+
+**A swamped cell.** Once the reports of devices that no `safety` rule names take over a third of the channel, each of
+them is told to space its reports, so that together they take a fifth. Their samples wait in flash and share frames.
+Firmware of 0.4.1 cannot be told this.
+
+**Large transactions.** With 24 devices or more in one cell, they are called only as fast as their votes can pass, and
+sleep until the outcome. With 0.4.1's firmware, such a device misses calls for 250 ms after any command.
+
+**Collisions.** Where frames collide, the scheduler reserves a time for each frame and answer while 18 or more votes are
+wanted. It always does so in a cell that is four or more hops deep.

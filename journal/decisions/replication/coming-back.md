@@ -79,3 +79,9 @@ threads 3.8 and the followers' warm-up 3.2. All but 8% of the classes came from 
 The lower priority was not built. A process without privileges cannot raise it again, and a starved thread that holds one of the JVM's locks
 may lengthen a pause; that needs measuring at the peak first. Even the quick compiler alone is far from 3 s, since a node needs about 6
 processor-seconds before the first action. Nothing was changed for a take-over either: here the election took 65 to 100 ms, and actions resumed after 470 to 890 ms.
+
+## A start, in 0.5.0
+
+A restarted coordinator first replays the catalog and the buildings that it should lead, and then the others. It counts
+as rejoined after the last. It also runs two dummy shards briefly, so that Java has compiled the leader's code before it
+is needed.

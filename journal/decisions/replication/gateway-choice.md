@@ -63,3 +63,11 @@ probation cut the tries in 75 s from 11 to at most 4.
 - Only the keeper measures. A gateway that is slow only towards the leader of the cell's other building keeps the cell.
 - A gateway of 0.4.1 is not timed while it rests, and its link to the radio never is.
 - Trouble that shows only under the cell's load can be seen only by giving the cell back. That is tried after 3, 12, 48, 192 and then every 600 s.
+
+## The rule, in 0.5.0
+
+The leader also measures what each of the two adds to a firing: round trips, stalls, and waits for the link to the radio.
+If that is over twice the other's plus 100 ms for two seconds, the cell changes gateway. The cell's own gateway gets it
+back after 3 s of being no worse. One that fails again within a minute waits four times as long each time, up to ten
+minutes. Of a gateway of release 0.4.1, only the round trips are known. It cannot hear newer firmware, so beside any such
+it serves only while the other is away.

@@ -87,3 +87,28 @@ and **entries that only the others held are lost**. Members that are added again
 |---|---|
 | A shard | It is paused in a new epoch until `rouse resume`, through any restart. It is given the site in force if it had missed that. If the catalog was forced too, wipe any device that was added, moved or replaced in versions that both lost. |
 | The catalog | It takes tokens, certificates and members from the newest directory of any node that is up. The site's version jumps by 1,000, and has the last files that the survivor had. Buildings keep what they run until the next `apply`, which goes to all of them: apply the newest files that you have. That first asks every building for its devices' addresses and units, so each needs a leader on this release. Until then `rouse plan`, `backup` and `replace` are refused if any building runs newer files. |
+
+## Founders and witnesses, in 0.5.0
+
+A node with an empty disk cannot tell a new cluster from one that it has forgotten, so it asks the others first. The
+**founders** are the lowest numbers in the cluster file. They found a cluster only if their files agree on that, and all of
+three, or four of five with the lowest among them, say that they have none. A low number that the file lacks counts as a
+coordinator that does not answer, until an operator says that no cluster exists. Empty coordinators 1 to 3 whose file lists no
+others cannot be told from a first start.
+
+A lone member's disk might date from before its group grew or moved. Its **witnesses** are the coordinators that the
+cluster file puts at the building's site, or all of them for a group of no site.
+
+- It takes in another member only once most of the other coordinators, and most of the others at its site, have that
+  news on disk. Until then the building serves, and shows as `moving`.
+- After a start, it leads only when most witnesses have nothing newer, and it has compared logs with every other
+  coordinator that should hold the group. A forced recovery waives this until the next start.
+- A site's only coordinator [needs another witness](../../../docs/guide/sites.md#a-sites-only-coordinator). It tries its line for
+  3 s, and then goes by a gateway. Gateways keep their newest directory on disk, and send it to that coordinator twice
+  a second. A directory that came from a disk without a witness vouches for nothing.
+- At a site, it tells its gateways and the other coordinators how far it has committed: two of them at once, and the rest with
+  their heartbeats. After a start it does not lead if one has seen more than its log holds. It gives its gateways up to
+  3 s to say so.
+
+A larger group makes the same comparison before it counts the vote of an empty disk, because that member may have left
+and be on its way back.

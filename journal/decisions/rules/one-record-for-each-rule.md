@@ -17,3 +17,16 @@ That result is now a type, `MatchTrigger.Need`, apart from the acting on it. It 
 **Size.** The records take 149 lines more than the code that they replace. The gain is one place, and not fewer lines.
 
 **For the speed work.** Every change of a bag reaches a rule through `Trigger.noteChange`, so a test of whether it can change the answer belongs there. `MatchHistory.needsTheLog` alone decides whether a timeline is logged.
+
+## What the record has, in 0.5.0
+
+| Part | Tells the next leader |
+|---|---|
+| Mark | That a match stands, since when, and whether it has fired |
+| Past | The recent changes of each line, to set a late reading beside |
+| Rest, moment | When it last fired, for `at most every` and for times of day |
+| Cascade | How many firings in a row have set it off |
+| Superseded tuples | Which events it must pass over |
+
+From that and the bags, the leader's `shard.firing.Trigger` works out the rule's matches at their true times, and then its
+phase: idle, timing, due, firing or served.

@@ -238,3 +238,18 @@ finds no deadlock in 550,877 states, and no endless retrying in 1,101,753.
 - When gateways send; time and batteries.
 - In admission: failures, message delay when a round lets go, rehearsals, full chains, and waiting with nothing held for a tuple
   that is missing or in doubt.
+
+## The models of 0.5.0
+
+| Model | Faults and choices | What it proves |
+|---|---|---|
+| `commit.pml` | Two transactions on two shards, with lost, late and repeated messages, power cuts and a leader change | A device acts only for a commit, at most once and in order. Every lock ends after the faults do. |
+| `chain.pml` | One branch prepared on top of another, with two leader changes | Both end as their home decided, in order. |
+| `stages.pml` | A later stage keeps its votes, with a new leader, power cuts and dead devices | It acts whole, once, and after the stage above, unless a new hold stops it. Its locks end. |
+| `reused-number.pml` | A new leader reuses a part number that was never logged | The device does what the committing leader meant. |
+| `unasked.pml` | Devices vote before being asked | The lock always stands for the committed part. |
+| `newer-value.pml` | A command's value changes during the vote, with two gateways | The device acts only on the logged value. |
+| `short-numbers.pml` | Outcomes carry only the low bits of a part's number | An old frame never ends the wrong lock. |
+| `rejoin.pml` | Raft members restart with old or empty disks | No term has two leaders, and no committed entry is lost. |
+| `growth.pml` | A group grows from one voter, which restarts with any earlier disk | It never leads alone once another member has the grown group's log. |
+| `admission.pml` | Three transactions compete for three bags, with no deadlines | There is no deadlock or endless retrying. |

@@ -361,3 +361,36 @@ All run in the build, on the virtual clock.
 | the same | 200 rough from 10500001 | 8 | `no-bag-blocked` 10500015, `shown-in-time` 10500111, and `slow-recovery` in 10500061, 65, 89, 169, 190 and 193 |
 
 The other failures of the first two have entries of their own.
+
+## The generators, in 0.5.0
+
+Devices start on used flash, and some lose power as they write or erase it.
+From 100,000,000 on, even seeds add slow and lossy gateways and slow
+disks, also with `--plant`.
+
+Ordinary seeds have at most ten devices. Every 29th has a slow log or a surge that lasts up to 25 s. Options select other generators:
+
+| Option | Each seed has |
+|---|---|
+| `--rough` | A crowded cell, a burst of changes or a long outage. A rule that `plan` refuses may be late. Every 41st ordinary seed is rough, unless you pass `--skip-rough`. |
+| `--rooms` | One room's readings under outages, to test when rules fire and what they record. |
+| `--plant` | Loops, stages, proofs, holds, interlocks, settings, absent devices and `safety` commands on a few shared outputs in two buildings. Seeds from 400,000,000 on add site edits. |
+| `--sites` | Two sites, a clinic and three data centres, with cut lines and power failures. |
+| `--wired` | Up to six Modbus drives with various quirks, faults and manual overrides. |
+| `--bacnet` | Up to three BACnet controllers, with operators and fire panels that take higher slots. |
+| `--mqtt` | Valves behind Zigbee2MQTT and ChirpStack, which lose commands, hold up or resend reports, and restart. |
+
+## Seeded tests that came later
+
+`OutputFuzzTest` compares the shard's outputs and its judge with a plain model, through random commands, boots,
+snapshots, renames and restores. `-Drouse.outputs.seeds=N` runs more seeds.
+
+The `cases` package plays failures known from other building systems, the JavaSpaces transaction rules, and Hermitage's
+isolation anomalies.
+
+## A run in memory
+
+```java
+RunRecord record = Simulation.run(scenario, Protocol.WAKE_AWARE);
+Report report = Verifier.verify(scenario, record);
+```

@@ -203,3 +203,56 @@ that each took to be logged.
 - One `repeat` alarm of a rule counts for all of its matches. `missed` alarms are counted, not dated, and a `missed` attempt counts however late it comes.
 - On real processes, the time of a stalled commit's proposal is the cluster's own word.
 - The values that a client was told are not in the record; only the outcome and `txn` are.
+
+## Which check covers which promise, in 0.5.0
+
+These are the names under which violations are reported.
+
+| Promise | Independent check | `rouse verify`, or a Java test |
+|---|---|---|
+| A commit survives | `committed-survives`, `conservation` | `final-bags`, `replicas-agree` |
+| All or nothing | `whole-transaction`, `exactly-its-part` | `all-or-nothing`, `whole-transaction`, `exactly-once`, `commit-order` |
+| Aborts change nothing | `nothing-from-aborts`, `act-only-after-commit` | `nothing-after-abort` |
+| Nothing moves before the commit | `act-only-after-commit` | `nothing-before-commit` |
+| No tuple is taken twice | `no-tuple-taken-twice`, `conservation` | `no-tuple-taken-twice` |
+| Each `rd` is valid at the device | `valid-at-decision`, `fresh-votes`, `stale-votes-are-told` | `valid-at-decision`, `locked-at-decision`, `fresh-votes`, `held-reads` |
+| Actuators get the recorded value | `sent-values-arrive` | `whole-transaction`, `all-or-nothing` |
+| There is one serial order | `serial-order` | `serial-order` |
+| A key has one answer | `same-answer`, `key-reuse` | `one-result` |
+| A part is pending until applied | `pending-until-applied` | `pending-until-applied` |
+| The stream has each commit once | `stream-complete` | |
+| A match commits once | `once-a-match`, `events-in-order`, `serial-order`, `match-timing` | `once-a-match`, `match-timing` |
+| An expired event triggers nothing | `events-expire` | |
+| An early event triggers nothing | | `no-early-events` |
+| No match is dropped silently | `no-silent-miss`, `true-summaries`, `missed-is-true` | `no-silent-miss`, `no-false-miss`, `honest-doubt` |
+| Aggregates use logged readings | | `true-aggregates` |
+| A loop runs at most once a period | | `loop-steps` |
+| A setting stays in its range | | `true-settings` |
+| `then` keeps its order | `then-order` | `then-order`, `whole-stages` |
+| A stage has its proof, one course runs, and a wait locks nothing | | `proofs`, `then-order`, `ProofTest` |
+| A hold never leaves a commit half applied | `highest-hold-wins`, `whole-in-the-plant`, `held-put-says-so` | `whole-in-the-plant`, `whole-stages`, `loop-steps` |
+| No lower hold stops a `safety` command | `highest-hold-wins`, `ended-holds-are-told` | `whole-in-the-plant`, `whole-stages` |
+| A `safety` put latches | `safety-stands`, `latches-are-true` | `safety-stands` |
+| The highest hold wins | `highest-hold-wins`, `long-hold-lasts` | `priority-array` |
+| Timed holds share a start | `held-together` | `held-together` |
+| Absent devices | | `left-out`, `true-absence`, `out-of-service`, `interlocks`, `then-order`, `safety-stands` |
+| No commit breaks an interlock | `interlocks-hold`, `interlock-refuses`, `safe-commands-commit`, `withheld-part-stays-owed` | `interlocks` |
+| A point keeps its identity | `exactly-its-part` | |
+| BACnet priorities are respected | | `BacnetPlantTest`, `WiredSoakTest` |
+| A front end only borrows | | `SiteDeviceServerTest` |
+| Alarms, health and history are true | `alarms-kept`, `alarms-have-one-truth`, `true-health`, `true-history`, `true-spare` | `alarms-kept`, `true-health` |
+| One cause is one alarm | | `alarms-kept`, `LimitAlarmTest` |
+| The audit lasts | `audit-lasts`, `true-audit` | `SeededLifeTest` |
+| Trends are true | `true-trends`, `trends-are-whole` | `SeededTrendsTest` |
+| An administrator's change holds | `edits-take-effect`, `disabled-rules-rest`, `old-unit-shut-out` | |
+| A token stays within its limits | `scopes-hold`, `tokens-expire` | `RouteScopesTest` |
+| An upgrade loses nothing | all, with `--upgrade-from` | |
+| A backup is whole | `whole-backup`, `exact-restore` | |
+| Commands are applied in time | `action-bound` | `action-bound` |
+| Actions are reported | `parts-told-in-time` | `shown-in-time` |
+| Locks end | `locks-end` | `lock-bound` |
+| Each key gets a result | `explicit-result` | `one-result` |
+| No lasting match is forgotten | `no-match-forgotten` | `no-match-forgotten` |
+| Service continues | `keeps-serving`, `rules-resume` | |
+| Work gets done | `enough-commits`, `recovers` | `enough-committed`, `no-rule-starved`, `waits-return` |
+| Batteries are protected | `budget-is-earned` | `battery-bound` |

@@ -89,3 +89,18 @@ A slow log adds three of its commits to the first two times, unless the younger 
 
 An `if` may turn down most of the tuples in a large bag. Searches that try over 1,000 tuples take turns, and get at most about half of the leader's
 time. Those of `safety` transactions do not wait. A transaction that has searched one bag in vain then looks only at new tuples, every 100 ms.
+
+## Conflicts and searches, in 0.5.0
+
+An older transaction that finds a younger one in its way waits for up to about 300 ms, and then makes it give way. A
+`safety` transaction makes lower priorities give way at once, or after 500 ms if they count as older, and passes those
+that are queued. This prevents deadlock.
+
+A search may pass over some tuples to find one that works. It then also reserves whatever ruled them out, so that the
+result is the same as in a serial order. Long searches take turns, and use at most about half of the leader's time.
+
+A branch that hears nothing asks the home, and a transaction that the home does not know has aborted. Transactions from
+one home can chain their promises on the same tuple, so many updates of a remote counter share one round trip.
+
+A search that compares tuples in two buildings needs a round trip for each candidate, and tries at most 1,024. Name the
+smaller bag first. Once a search has taken a second, or a new reading has undone it, each trip tries up to 256.

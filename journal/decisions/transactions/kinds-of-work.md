@@ -15,3 +15,14 @@ The end of a hold needs no flag, since it never leaves its shard. A stage and a 
 no branch answers with an outdated promise. Three others only ranked the branch in queues, and moved to `QueuePlace` with five fields of that job.
 
 Six stay, since they are independent facts and no states. So does `end`: a state `STOPPED` was considered, but `WideRounds` and the endings need to know what a stopped branch had reached.
+
+## The kinds, in 0.5.0
+
+| Kind | Started by |
+|---|---|
+| Firing | A rule that matches |
+| Request | A client |
+| Stage | A commit with `then`, once the stage before is over |
+| Loop step | A control loop, schedule or aggregate |
+| End of a hold | The hold's timer |
+| Parcel | A commit at another site |

@@ -43,3 +43,11 @@ Only the third was built. The first two were rejected on the arithmetic above, n
   so they run on a steady clock that cannot run fast.
 
 Both of the first two were found while writing the code, by asking of each message what a deposed leader would say.
+
+## Two details, in 0.5.0
+
+An answer such as "there is no such key" depends on what is *not* in the log. It waits for a new entry to commit, which
+a deposed leader cannot achieve.
+
+A sensor's vote must be under 2 s old at the decision, including an allowance for the log's recent speed. In a slow
+round, the leader asks again for the votes that are getting old.

@@ -1449,7 +1449,7 @@ components:
         stamp: {type: string, description: "For an acknowledgement's shown."}
     AlarmShown:
       type: string
-      description: "To acknowledge, the alarm's stamp. To shelve or unshelve, its shelving's, or an empty text for none. The order is refused if that is no longer so."
+      description: "To acknowledge, the alarm's stamp, which changes when a new cause raises it. To shelve or unshelve, its shelving's, or an empty text for none. The order is refused if that is no longer so."
     Shelving:
       type: object
       properties:
