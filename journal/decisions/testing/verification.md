@@ -211,31 +211,31 @@ These are the names under which violations are reported.
 | Promise | Independent check | `rouse verify`, or a Java test |
 |---|---|---|
 | A commit survives | `committed-survives`, `conservation` | `final-bags`, `replicas-agree` |
-| All or nothing | `whole-transaction`, `exactly-its-part` | `all-or-nothing`, `whole-transaction`, `exactly-once`, `commit-order` |
+| All or nothing | `whole-transaction`, `exactly-its-part`, `outputs-follow-the-log` | `all-or-nothing`, `whole-transaction`, `exactly-once`, `commit-order` |
 | Aborts change nothing | `nothing-from-aborts`, `act-only-after-commit` | `nothing-after-abort` |
 | Nothing moves before the commit | `act-only-after-commit` | `nothing-before-commit` |
 | No tuple is taken twice | `no-tuple-taken-twice`, `conservation` | `no-tuple-taken-twice` |
 | Each `rd` is valid at the device | `valid-at-decision`, `fresh-votes`, `stale-votes-are-told` | `valid-at-decision`, `locked-at-decision`, `fresh-votes`, `held-reads` |
 | Actuators get the recorded value | `sent-values-arrive` | `whole-transaction`, `all-or-nothing` |
 | There is one serial order | `serial-order` | `serial-order` |
-| A key has one answer | `same-answer`, `key-reuse` | `one-result` |
+| A key has one answer | `same-answer`, `key-reuse`, `wing-answers-agree` | `one-result` |
 | A part is pending until applied | `pending-until-applied` | `pending-until-applied` |
 | The stream has each commit once | `stream-complete` | |
 | A match commits once | `once-a-match`, `events-in-order`, `serial-order`, `match-timing` | `once-a-match`, `match-timing` |
 | An expired event triggers nothing | `events-expire` | |
-| An early event triggers nothing | | `no-early-events` |
-| No match is dropped silently | `no-silent-miss`, `true-summaries`, `missed-is-true` | `no-silent-miss`, `no-false-miss`, `honest-doubt` |
+| An early event triggers nothing | `no-early-events` | `no-early-events` |
+| No match is dropped silently | `no-silent-miss`, `missed-is-true` | `no-silent-miss`, `true-summaries`, `no-false-miss`, `honest-doubt` |
 | Aggregates use logged readings | | `true-aggregates` |
 | A loop runs at most once a period | | `loop-steps` |
 | A setting stays in its range | | `true-settings` |
 | `then` keeps its order | `then-order` | `then-order`, `whole-stages` |
-| A stage has its proof, one course runs, and a wait locks nothing | | `proofs`, `then-order`, `ProofTest` |
+| A stage has its proof, one course runs, and a wait locks nothing | `proof-was-true`, `one-course-runs` | `proofs`, `then-order`, `ProofTest` |
 | A hold never leaves a commit half applied | `highest-hold-wins`, `whole-in-the-plant`, `held-put-says-so` | `whole-in-the-plant`, `whole-stages`, `loop-steps` |
 | No lower hold stops a `safety` command | `highest-hold-wins`, `ended-holds-are-told` | `whole-in-the-plant`, `whole-stages` |
 | A `safety` put latches | `safety-stands`, `latches-are-true` | `safety-stands` |
 | The highest hold wins | `highest-hold-wins`, `long-hold-lasts` | `priority-array` |
 | Timed holds share a start | `held-together` | `held-together` |
-| Absent devices | | `left-out`, `true-absence`, `out-of-service`, `interlocks`, `then-order`, `safety-stands` |
+| Absent devices | `left-out-is-told`, `left-out-is-delivered`, `released-holds-stay-gone`, `out-of-service-keeps-away`, `absent-at-its-worst` | `left-out`, `true-absence`, `out-of-service`, `interlocks`, `then-order`, `safety-stands` |
 | No commit breaks an interlock | `interlocks-hold`, `interlock-refuses`, `safe-commands-commit`, `withheld-part-stays-owed` | `interlocks` |
 | A point keeps its identity | `exactly-its-part` | |
 | BACnet priorities are respected | | `BacnetPlantTest`, `WiredSoakTest` |
@@ -254,5 +254,5 @@ These are the names under which violations are reported.
 | Each key gets a result | `explicit-result` | `one-result` |
 | No lasting match is forgotten | `no-match-forgotten` | `no-match-forgotten` |
 | Service continues | `keeps-serving`, `rules-resume` | |
-| Work gets done | `enough-commits`, `recovers` | `enough-committed`, `no-rule-starved`, `waits-return` |
+| Work gets done | `enough-commits`, `recovers`, `wing-is-exercised` | `enough-committed`, `no-rule-starved`, `waits-return` |
 | Batteries are protected | `budget-is-earned` | `battery-bound` |
