@@ -129,16 +129,16 @@ public final class HistoryCommand implements Callable<Integer> {
             client.why(name);
             return null;
         } catch (RejectedException rejected) {
-            return rejected.status() == HTTP_NOT_FOUND && !isZone(client) ? rejected.getMessage() : null;
+            return rejected.status() == HTTP_NOT_FOUND && !mayBeAZone(client) ? rejected.getMessage() : null;
         }
     }
 
-    private boolean isZone(RouseClient client) {
+    private boolean mayBeAZone(RouseClient client) {
         try {
             client.zones(name, "", 1);
             return true;
-        } catch (RejectedException noZone) {
-            return false;
+        } catch (RejectedException rejected) {
+            return rejected.status() != HTTP_NOT_FOUND;
         }
     }
 
