@@ -49,6 +49,7 @@
 - [The console, batteries and the MQTT bridge](interfaces/console.md)
 - [The API and its client](interfaces/http-api.md)
 - [Looking must not hold a leader up](interfaces/looking-never-hurts.md)
+- [The manual gives each fact one home](interfaces/one-home-for-each-fact.md)
 - [People and scopes](interfaces/people-and-scopes.md)
 - [Commands within a second](interfaces/quick-commands.md)
 - [One budget for all responses](interfaces/response-room.md)
