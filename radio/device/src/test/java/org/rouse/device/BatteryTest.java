@@ -1,6 +1,7 @@
 package org.rouse.device;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.device.Rig.BADGE;
 import static org.rouse.device.Rig.DAMPER;
 import static org.rouse.device.Rig.ME;
 import static org.rouse.device.Rig.PPM;
@@ -8,7 +9,9 @@ import static org.rouse.device.Rig.commit;
 import static org.rouse.device.Rig.prepare;
 import static org.rouse.device.Rig.put;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.rouse.tuples.Value;
 import org.rouse.wire.Downlink;
@@ -151,18 +154,34 @@ class BatteryTest {
 
     @Test
     void aChatteringSensorIsPacedOnceItHasCostADay() {
-        for (int sample = 0; sample < 40_000; sample++) {
-            if (sample == 35_000) {
-                rig.frames = 0;
-            }
+        chatter(35_000);
+        rig.frames = 0;
+        chatter(5_000);
+        assertThat(rig.frames).as("frames in 100 s").isBetween(40, 60);
+        assertThat(rig.ask(prepare(1, 1, put(DAMPER, 1)))).isEqualTo(Answer.OK);
+    }
+
+    @Test
+    void anotherPointDoesNotQueueBehindAPacedSensor() {
+        chatter(35_000);
+
+        rig.sense(BADGE, 7);
+
+        assertThat(chatter(200)).as("the points heard in 4 s").contains(BADGE);
+    }
+
+    /** Gives the points whose samples were heard meanwhile. */
+    private Set<Integer> chatter(int samples) {
+        Set<Integer> points = new HashSet<>();
+        for (int sample = 0; sample < samples; sample++) {
             rig.heard.clear();
             rig.sense(PPM, sample % 2);
             if (!rig.heard.isEmpty()) {
                 rig.logAll();
             }
+            rig.all(Uplink.Sample.class).forEach(heard -> points.add(heard.point()));
         }
-        assertThat(rig.frames).as("frames in 100 s").isBetween(40, 60);
-        assertThat(rig.ask(prepare(1, 1, put(DAMPER, 1)))).isEqualTo(Answer.OK);
+        return points;
     }
 
     private boolean isWokenByACall() {

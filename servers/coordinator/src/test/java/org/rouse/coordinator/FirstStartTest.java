@@ -155,6 +155,20 @@ class FirstStartTest {
     }
 
     @Test
+    void fourOfFiveFoundNothingWhileTheFifthHasFewerReplicas() {
+        TestOperator site = new TestOperator(5, 5, 1);
+        site.wipe(1, 2, 3, 4, 5);
+        site.start(2, 3, 4);
+        site.cluster.list(5, 3);
+        site.start(1);
+        site.cluster.list(5, 5);
+        site.start(5);
+        site.waitS(30);
+
+        assertThat(site.cluster.status(2).catalogLeader()).isNull();
+    }
+
+    @Test
     void anEmptyNodeThatTakesItselfForAFounderJoinsTheClusterThatThereIs() {
         TestOperator site = new TestOperator(4, 3, 1);
         site.commit(1, "b1", "kept");

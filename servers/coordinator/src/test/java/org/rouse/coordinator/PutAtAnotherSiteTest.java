@@ -121,7 +121,7 @@ class PutAtAnotherSiteTest {
     void aPutIntoABagThatWasAddedWithTheLineDownWaitsUntilItsSiteHasTheEdit(boolean isTheDirectoryLateToo) {
         cluster.linesDown.add("north");
         operator.waitS(10);
-        assertThatThrownBy(() -> operator.apply(1, site("bag b1/spare\nbag b3/new\n")))
+        assertThatThrownBy(() -> operator.apply(1, site("bag b1/spare\nbag b3/new holds (1)\n")))
                 .hasMessageContaining("everywhere but at the site north");
         assertThat(submit(1, "b1", "put b1/notes (0); put b3/new (7)")).matches(TestOperator::isCommitted);
         cluster.loses = mailbox -> mailbox.startsWith("calls/") || (isTheDirectoryLateToo && mailbox.equals("peers"));
@@ -130,7 +130,7 @@ class PutAtAnotherSiteTest {
         cluster.loses = mailbox -> false;
         operator.waitS(15);
 
-        assertThat(numbersIn("b3", "b3/new")).containsExactly(7L);
+        assertThat(numbersIn("b3", "b3/new")).containsExactly(1L, 7L);
     }
 
     @Test

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
 import org.rouse.messages.proto.Urgency;
@@ -42,6 +43,16 @@ class BusyBagsTest {
         assertThat(committedBeforeTheLastChange(campus))
                 .anyMatch(each -> each.getRule().equals("r"));
         assertAllChangesCommitted(campus);
+    }
+
+    /** After a second its rounds would go in batches, which outrun the writers anyway. */
+    @Test
+    void aShortSearchIsUndoneOnlyOnce() {
+        TestCampus campus = asking("a/store", "b/store", 20, "put a/count (2)");
+
+        keepChanging(campus, "a/store", 20, Urgency.NORMAL, 600);
+
+        assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
     }
 
     @ParameterizedTest
@@ -91,13 +102,7 @@ class BusyBagsTest {
     @ParameterizedTest
     @CsvSource({"150, 2000", "400, 2000", "400, 1000", "150, 300"})
     void noWriterWaitsOutItsDeadlineBehindASearchThatSafetyWritersKeepUndoing(int size, int deadlineMs) {
-        TestCampus campus = filled(
-                "a/store",
-                "b/store",
-                size,
-                "rule r; when; get a/tokens (\"ask\"); do; rd a/count (\"n\", ?more); rd a/store (?room, ?load);"
-                        + " rd b/store (?most); if ?load + ?more < ?most; put b/count (?room); end");
-        campus.submit("put a/store (999, 0); put a/tokens (\"ask\")");
+        TestCampus campus = searchingByDemand(size);
         for (int turn = 1; turn <= 50; turn++) {
             campus.submit("demand-" + turn, "set a/count (\"n\", " + turn + ")", Urgency.SAFETY);
             for (String home : List.of("a", "b")) {
@@ -113,6 +118,22 @@ class BusyBagsTest {
         campus.pass(3_000);
 
         assertAllChangesCommitted(campus);
+    }
+
+    @Test
+    void aFarWriterThatWantsVotesGoesBetweenTwoRoundsOfASearch() {
+        TestCampus campus = searchingByDemand(50);
+        for (int turn = 1; turn <= 10; turn++) {
+            campus.submit("demand-" + turn, "set a/count (\"n\", " + turn + ")", Urgency.SAFETY);
+            List<ShardReply> reply =
+                    campus.submit("put b/tokens (1); put a/store (" + (1_000 + turn) + ", 300); put b/lamp (\"v\", 1)");
+            for (int waitedMs = 0; reply.isEmpty() && waitedMs < 100; waitedMs++) {
+                campus.pass(1);
+            }
+
+            assertThat(TestCampus.decision(reply).getOutcome()).isEqualTo(COMMITTED);
+            campus.pass(50);
+        }
     }
 
     @Test
@@ -205,6 +226,17 @@ class BusyBagsTest {
         }
 
         assertThat(campus.tuples("a/count")).as("while the reading changes").contains("(2)");
+    }
+
+    private static TestCampus searchingByDemand(int size) {
+        TestCampus campus = filled(
+                "a/store",
+                "b/store",
+                size,
+                "rule r; when; get a/tokens (\"ask\"); do; rd a/count (\"n\", ?more); rd a/store (?room, ?load);"
+                        + " rd b/store (?most); if ?load + ?more < ?most; put b/count (?room); end");
+        campus.submit("put a/store (999, 0); put a/tokens (\"ask\")");
+        return campus;
     }
 
     private static TestCampus withASensor(String near, String far, int size, int moreLimits) {

@@ -14,6 +14,7 @@ import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.PartState;
 import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Urgency;
@@ -244,6 +245,36 @@ class ClientTransactionTest {
         campus.gateway(building).asleep.clear();
         campus.pass(100);
         assertThat(partState()).isEqualTo(PartState.State.APPLIED);
+    }
+
+    @Test
+    void anOverduePartHidesNoLowBattery() {
+        campus.gateway("a").asleep.add("a/fan");
+        campus.submit("put a/fan (\"v\", 1)");
+        campus.pass(17_000);
+        Sample.Builder low = Sample.newBuilder().setNumber(1).setKind(Sample.Kind.LOW_BATTERY);
+        campus.gateway("a").send("a/fan", GatewayItem.newBuilder().setSample(low));
+        campus.pass(1_000);
+
+        assertThat(campus.alarms("a")).containsExactlyInAnyOrder("overdue a/fan", "low-battery a/fan");
+    }
+
+    @Test
+    void clientsFailuresOnOneFarDeviceHoldUpNoRequestForAnother() {
+        campus.allowanceUa = 0.05;
+        campus.install();
+        campus.pass(500);
+        campus.gateway("a").sample("a/co2", 11);
+        campus.gateway("b").mute.add("b/fan");
+        for (int request = 0; request < 6; request++) {
+            campus.submit("rd a/co2 (\"v\", _); put b/fan (\"v\", 1)");
+            campus.pass(6_000);
+        }
+
+        List<ShardReply> reply = campus.submit("rd a/co2 (\"v\", _); put b/lamp (\"v\", 1)");
+        campus.pass(6_000);
+
+        assertThat(decision(reply).getOutcome()).isEqualTo(Outcome.COMMITTED);
     }
 
     @Test

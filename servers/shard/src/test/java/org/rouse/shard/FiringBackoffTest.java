@@ -9,6 +9,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.ShardItem;
+import org.rouse.messages.proto.Vote;
 
 class FiringBackoffTest {
     private static final String FOLLOW = "rule r; when; rd a/co2 (\"v\", > 10); do; put a/fan (\"v\", 1); end";
@@ -40,6 +43,32 @@ class FiringBackoffTest {
             campus.pass(100);
         }
         campus.gateway("a").mute.clear();
+        campus.pass(10_000);
+
+        assertThat(campus.outcomes("r")).endsWith(Outcome.COMMITTED);
+    }
+
+    /** Its home does not hear when that device changes its mind. */
+    @Test
+    void aRuleThatAnotherBuildingsDeviceHasRefusedForMinutesIsBackWithinTenSeconds() {
+        TestCampus campus = new TestCampus(FOLLOW.replace("a/fan", "b/fan"));
+        TestGateway far = campus.gateway("b");
+        far.mute.add("b/fan");
+        campus.gateway("a").sample("a/co2", 11);
+        while (campus.outcomes("r").size() < 15) {
+            far.items.clear();
+            campus.pass(100);
+            far.items.stream()
+                    .filter(ShardItem::hasPrepare)
+                    .forEach(item -> far.vote(
+                            "b/fan",
+                            Vote.newBuilder()
+                                    .setNumber(item.getPrepare().getNumber())
+                                    .setAsk(item.getPrepare().getAsk())
+                                    .setAnswer(Vote.Answer.NOK)));
+        }
+        assertThat(campus.decisions).extracting(Decision::getReason).containsOnly(Reason.NOK);
+        far.mute.clear();
         campus.pass(10_000);
 
         assertThat(campus.outcomes("r")).endsWith(Outcome.COMMITTED);

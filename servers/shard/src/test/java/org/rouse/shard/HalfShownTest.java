@@ -173,6 +173,18 @@ class HalfShownTest {
     }
 
     @Test
+    void aMatchThatItsOwnBuildingHasHandedOverLastsWithNoWordFromTheFeed() {
+        TestCampus campus = started(EITHER);
+        campus.dropsFeeds = true;
+        commit(campus, "rd a/tokens (\"t\"); put b/store (\"t\")");
+        commit(campus, "get a/tokens (\"t\")");
+        commit(campus, "put a/tokens (\"t\")");
+        campus.pass(5_000);
+
+        assertThat(campus.outcomes("dose")).containsExactly(COMMITTED);
+    }
+
+    @Test
     void alternativesSeeACommitOfAnotherBuildingWhoseFeedIsLateInOrder() {
         TestCampus campus = started(EITHER);
         campus.dropsFeeds = true;

@@ -83,6 +83,33 @@ class OwedRoomTest {
     }
 
     @Test
+    void aFollowUpGoesWhileClientsAreRefusedToSpareTheBattery() {
+        campus.allowanceUa = 0.05;
+        campus.install();
+        TestGateway gateway = campus.gateway("a");
+        campus.pass(500);
+        gateway.mute.add("a/lamp");
+        campus.submit("put a/lamp (\"v\", 1)");
+        campus.pass(10);
+        gateway.vote("a/lamp", Vote.newBuilder().setNumber(1).setAnswer(Vote.Answer.BUDGET));
+        campus.pass(10);
+        gateway.mute.clear();
+        gateway.asleep.add("a/fan");
+        assertThat(outcome("put a/lamp (\"v\", 1)\nput a/fan (\"v\", 1)\nthen\nput a/lamp (\"v\", 2)"))
+                .as("the last that the ration has room for")
+                .isEqualTo(COMMITTED);
+        campus.pass(UNTIL_LET_GO_MS);
+
+        gateway.asleep.clear();
+        campus.pass(1_000);
+
+        assertThat(campus.tuples("a/lamp")).containsExactly("(\"v\", 2)");
+        List<ShardReply> client = campus.submit("put a/lamp (\"v\", 3)");
+        campus.pass(300);
+        assertThat(decision(client).getReason()).isEqualTo(Reason.BUDGET);
+    }
+
+    @Test
     void aFollowUpThatHasOftenFailedIsNotHeldBackForTheBattery() {
         campus.allowanceUa = 0.05;
         campus.install();

@@ -3,7 +3,9 @@ package org.rouse.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -138,6 +140,32 @@ class PassedChoicesTest {
             """)
     void elseCommitsOnlyWhileItsLinesInAnotherBuildingOrOnADeviceAreMet(String start, String lines, String rival) {
         assertOneOfTwoCommits("put a/store (\"count\", 100); " + start, lines, rival);
+    }
+
+    /** The rival's tuple does not fit the {@code get}, so no search for a better choice has come to rest on it. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            put b/store (1, 1) | none b/store (_, _) | put b/store (2, 2)
+            put b/store (1, 1); put b/store (2, 2) | rd b/store (_, _) | get b/store (2, 2)
+            """)
+    void elseHoldsWhatAWiderLineBelowAGetHasFound(String start, String wider, String rival) {
+        Set<List<String>> orders = new HashSet<>();
+        for (int momentMs = 0; momentMs < 300; momentMs += 10) {
+            TestCampus campus = new TestCampus("rule r; when; get a/reader (\"v\", _); do; get b/store (1, ?n); "
+                    + wider + "; if ?n < 1; put a/count (\"took\", 1); else; put a/count (\"took\", 2); end");
+            fill(campus, start);
+            campus.betweenShardsUs = 15_000;
+            campus.decisions.clear();
+            campus.gateway("a").sample("a/reader", 7);
+            campus.pass(momentMs);
+            campus.submit("rival", rival, Urgency.NORMAL);
+            campus.pass(500);
+            orders.add(committed(campus).stream()
+                    .map(each -> each.getRule() + each.getKey())
+                    .toList());
+        }
+
+        assertThat(orders).containsExactlyInAnyOrder(List.of("rival"), List.of("r", "rival"));
     }
 
     @Test

@@ -119,6 +119,18 @@ class TellingTest {
     }
 
     @Test
+    void aNewClusterGivesAGatewayThatRemembersNothingAnEpochAboveTheLostClusters() {
+        long foundedUs = 1_800_000_000_000_000L;
+        TestCampus lost = new TestCampus(foundedUs);
+        lost.gateway("a").restart();
+        lost.pass(1_000);
+
+        TestCampus next = new TestCampus(foundedUs + 60_000_000);
+
+        assertThat(next.gateway("a").epoch).isGreaterThan(lost.gateway("a").epoch);
+    }
+
+    @Test
     void aGatewayOfAnotherCellIsToldNothing() {
         List<ToGateway> heard = listen("c/gw", "gateway", ToGateway.parser());
         greet("c/gw");

@@ -66,6 +66,7 @@ final class TestGateway {
     private int newestVersion = Release.NEWEST_VERSION;
     int strain;
     int rosters;
+    int epoch;
     int rostersToLose;
     HighWater highWater = HighWater.getDefaultInstance();
 
@@ -74,6 +75,7 @@ final class TestGateway {
     private final Transport transport;
     private final Map<String, Long> samples = new HashMap<>();
     private final List<ShardItem> unanswered = new ArrayList<>();
+    private final Set<String> probed = new HashSet<>();
     private final Map<String, Long> onlyLocks = new HashMap<>();
     private long boot = 1;
     private long session;
@@ -271,6 +273,7 @@ final class TestGateway {
         } else if (message.hasRoster()) {
             session = message.getRoster().getSession();
             members = message.getRoster().getMembersList();
+            epoch = message.getRoster().getEpoch();
             batch = 0;
             leaderAheadUs = message.getRoster().getStampUs() - campus.clock.nowUs() - rosterDelayMs * 1000;
             muteUntilUs = campus.clock.nowUs() + rosterDelayMs * 1000;
@@ -282,9 +285,7 @@ final class TestGateway {
             }
             items.add(item);
             told.add(item.getKindCase().name().toLowerCase(Locale.ROOT) + " " + device(item));
-            if (item.hasPrepare()
-                    || item.hasCommit()
-                    || (item.hasProbe() && (answersEveryProbe || mute.contains(device(item))))) {
+            if (item.hasPrepare() || item.hasCommit() || (item.hasProbe() && takesUp(item))) {
                 unanswered.add(item);
                 campus.clock.after(RADIO_US, () -> answer(item));
             } else if (item.hasRelease()) {
@@ -293,6 +294,11 @@ final class TestGateway {
                         && other.getPrepare().getNumber() == item.getRelease());
             }
         }
+    }
+
+    /** A mute device has one probe waiting, however many are sent. */
+    private boolean takesUp(ShardItem probe) {
+        return mute.contains(device(probe)) ? probed.add(device(probe)) : answersEveryProbe;
     }
 
     /** No device is mute any longer, and all that they owe arrives at one instant. */
@@ -313,6 +319,7 @@ final class TestGateway {
         } else if ((item.hasCommit() ? asleep : mute).contains(device)) {
             campus.clock.after(RADIO_US, () -> answer(item));
         } else if (item.hasProbe()) {
+            probed.remove(device);
             send(device, GatewayItem.newBuilder().setReachableMs(0).setFirsthand(true));
         } else if (item.hasCommit()) {
             onlyLocks.remove(device, item.getCommit().getNumber());

@@ -23,17 +23,16 @@ final class PatchedClasses implements AutoCloseable {
     PatchedClasses() throws IOException {}
 
     void plant(Bug bug) throws IOException {
-        Path source = Files.writeString(folder.resolve(bug.target().source().getFileName()), bug.plant());
+        for (JavaClass target : bug.targets()) {
+            compile(target, bug.plant(target));
+        }
+    }
+
+    private void compile(JavaClass target, String text) throws IOException {
+        Path source = Files.writeString(folder.resolve(target.source().getFileName()), text);
         ByteArrayOutputStream errors = new ByteArrayOutputStream();
         String[] arguments = {
-            "-proc:none",
-            "-encoding",
-            "UTF-8",
-            "-cp",
-            bug.target().classpath(),
-            "-d",
-            folder.toString(),
-            source.toString()
+            "-proc:none", "-encoding", "UTF-8", "-cp", target.classpath(), "-d", folder.toString(), source.toString()
         };
         if (ToolProvider.getSystemJavaCompiler().run(null, errors, errors, arguments) != 0) {
             throw new IOException("it does not compile: " + errors.toString(Charset.defaultCharset()));
@@ -52,6 +51,9 @@ final class PatchedClasses implements AutoCloseable {
                 "-ea",
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:-BytecodeVerificationRemote",
+                "-Xms256m",
                 "-Xmx1g",
                 "-Djava.io.tmpdir=" + folder,
                 "-Djqwik.database=",

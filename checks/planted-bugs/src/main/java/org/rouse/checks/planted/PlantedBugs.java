@@ -40,7 +40,9 @@ public final class PlantedBugs {
                 .flatMap(bug -> bug.catchers().stream())
                 .distinct()
                 .collect(groupingBy(TestName::owner, collectingAndThen(toList(), PlantedBugs::control)));
-        int caught = successes(bugs.stream().map(bug -> trial(bug, controls)).toList());
+        int caught = successes(
+                controls.values(),
+                bugs.stream().map(bug -> trial(bug, controls)).toList());
         System.out.println(caught + " of " + bugs.size() + " planted bugs were caught.");
         System.exit(caught == bugs.size() ? 0 : 1);
     }
@@ -56,7 +58,7 @@ public final class PlantedBugs {
         return bugs;
     }
 
-    /** Whether the tests pass with no bug planted. The first trial that needs to know runs it. */
+    /** Whether the tests pass with no bug planted. */
     private static FutureTask<Boolean> control(List<TestName> tests) {
         return new FutureTask<>(() -> {
             Optional<String> failure;
@@ -75,9 +77,7 @@ public final class PlantedBugs {
             try (PatchedClasses patchedClasses = new PatchedClasses()) {
                 patchedClasses.plant(bug);
                 for (TestName test : bug.catchers()) {
-                    FutureTask<Boolean> control = requireNonNull(controls.get(test.owner()));
-                    control.run();
-                    if (!control.get()) {
+                    if (!requireNonNull(controls.get(test.owner())).get()) {
                         System.out.println(
                                 "NOT TRIED " + bug.name() + ": " + test.owner().name() + " fails without it");
                         return false;
@@ -104,12 +104,14 @@ public final class PlantedBugs {
                 .values();
     }
 
-    private static int successes(List<Callable<Boolean>> tasks) throws InterruptedException, ExecutionException {
+    private static int successes(Collection<? extends Runnable> controls, List<Callable<Boolean>> trials)
+            throws InterruptedException, ExecutionException {
         ExecutorService pool = Executors.newFixedThreadPool(
                 Math.min(Integer.getInteger("jobs", 1), Runtime.getRuntime().availableProcessors()));
         try {
+            controls.forEach(pool::execute);
             int successes = 0;
-            for (Future<Boolean> result : pool.invokeAll(tasks)) {
+            for (Future<Boolean> result : pool.invokeAll(trials)) {
                 successes += result.get() ? 1 : 0;
             }
             return successes;

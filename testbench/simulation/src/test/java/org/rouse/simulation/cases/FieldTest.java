@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.hardware.SimulatedCell;
 import org.rouse.record.Attempt;
@@ -89,12 +90,13 @@ class FieldTest {
         assertThat(wakeCallsOfACrowdedCell(120)).as("the wake calls").allMatch(calls -> calls <= MOST_WAKE_CALLS);
     }
 
-    @Test
-    void theLastVotersOfACrowdActWithTheRest() {
-        Played played = purgeACrowdedCell(120);
+    @ParameterizedTest
+    @CsvSource({"120, 0.1, 3", "60, 0.25, 12"})
+    void theLastVotersOfACrowdActWithTheRest(int count, double loss, int seconds) {
+        Played played = purgeACrowdedCell(count, loss, seconds);
 
         long decidedUs = played.attempts("purge").get(0).decidedUs();
-        assertThat(dampers(120)).allMatch(damper -> only(played, damper, ACT).atUs() - decidedUs < 2 * SECOND_US);
+        assertThat(dampers(count)).allMatch(damper -> only(played, damper, ACT).atUs() - decidedUs < 2 * SECOND_US);
     }
 
     private static List<String> dampers(int count) {
@@ -109,11 +111,15 @@ class FieldTest {
     }
 
     private Played purgeACrowdedCell(int count) {
+        return purgeACrowdedCell(count, 0.1, 3);
+    }
+
+    private Played purgeACrowdedCell(int count, double loss, int seconds) {
         List<String> dampers = dampers(count);
         stage.path(1, 0.1).device("a/button", "event", "").actuators("a/fan").rules(PURGE);
         dampers.forEach(damper ->
-                stage.path(1 + Math.floorMod(damper.hashCode(), 3), 0.1).actuators(damper));
-        Played played = stage.sample(1_000, "a/button", 7, "purge").play(3);
+                stage.path(1 + Math.floorMod(damper.hashCode(), 3), loss).actuators(damper));
+        Played played = stage.sample(1_000, "a/button", 7, "purge").play(seconds);
 
         assertThat(played.attempts("purge")).singleElement().matches(Attempt::committed);
         for (String damper : dampers) {

@@ -79,6 +79,16 @@ class HeldTogetherTest {
     }
 
     @Test
+    void aLaterStageInAnotherBuildingStartsOnlyWhenItsHomeSaysSo() {
+        String lines = "put a/lamp (\"v\", 1); then; " + timed("b/sign") + "; " + timed("b/pump");
+        Played played =
+                afterTheVotes(lines, "jam, target: device a/lamp, for: 13s").play(60);
+
+        assertThat(played.moves("b/pump")).containsExactly(1L, 0L);
+        assertThat(moveMs(played, "b/pump", 1) - moveMs(played, "b/pump", 0)).isBetween(9_000L, 10_000L);
+    }
+
+    @Test
     void aLoneHoldLastsItsWholeTimeHoweverLateItIsHeard() {
         Played played = afterTheVotes(VALVE + "put a/pump (\"v\", 1)", "jam, target: device a/valve, for: 13s")
                 .play(70);
@@ -331,7 +341,7 @@ class HeldTogetherTest {
 
     private Stage stage(String lines) {
         return new Stage(folder)
-                .actuators("a/valve", "a/pump", "a/lamp", "b/pump")
+                .actuators("a/valve", "a/pump", "a/lamp", "b/pump", "b/sign")
                 .request(SENT_MS, "dose", 5_000, "may end apart; " + lines);
     }
 }
