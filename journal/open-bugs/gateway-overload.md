@@ -117,7 +117,7 @@ and by simulated shortages of 55 s whose record was judged without its faults. O
 **Cost.** While a shortage lasts, a shed rule is tried as rarely as every 24 s. A starved gateway opens more frames. A link that is cut while its coordinator is slow gets its detour up to 3 s later. No format changes.
 
 **Still open.** Below some share a node cannot even read what it is sent at rest or by devices that repeat themselves, and no admission helps.
-In simulation, locks outlast 30 s with coordinators at 0.07 of what they need, and with gateways at 0.18. A gateway at 0.15 spends three quarters of its time on frames that it drops. Devices would have to repeat more rarely, which needs new firmware.
+In simulation, locks outlast 30 s with coordinators at 0.07 of what they need, and with gateways at 0.18. A gateway at 0.15 spends three quarters of its time on frames that it drops. [That has since been eased](#a-gateway-with-an-eighth-of-its-time).
 `LongShortageTest` has the expected failure. `applied` also shows over 5 s late with coordinators at an eighth.
 
 `ShortOfTimeTest` still fails, with 6 of 60 rules held back for about 35 s. Not blaming the channel for a vote that a starved gateway explains left 7, and was not kept.
@@ -131,3 +131,37 @@ In simulation, locks outlast 30 s with coordinators at 0.07 of what they need, a
 
 Both runs on 5 cores settled. The second had other changes too, and was slower even before its first fault. The three late commands that were read had been committed just before all gateways were killed, and came about 20 s after those had started again.
 Its late hold was released at once, but the device did not vote. Neither was traced. It also superseded presses that were up to 6 s or more newer than a `safety` put in another building, which was not traced either.
+
+## A gateway with an eighth of its time
+
+`LongShortageTest` leaves each of two gateways 1,650 µs a second. Counting the charges showed where they went: 890 on frames, 510 on the leader's messages and 220 on its own.
+**Half of the frames were those of the cell that it only backs up.** The scheduler ran once in three seconds, so each call had long ended when its frame followed. And in some runs strain was never reported, since that took
+two finished turns and the second never finished.
+
+Seeds 2 to 9 were for trying, and 11 to 20 for the figures. Each cell is the longest lock in seconds, against a limit of 30.
+
+| lever | seeds | longest locks | kept |
+|---|---|---|---|
+| None | 1 | 55 | |
+| Devices repeat far more rarely when unanswered: 4 quick reports for 12, single copies, pauses three times as long | 1 | 55 | no. It would also slow every recovery from an outage. |
+| The leader gathers its items; the gateway gathers its own; cells never change gateway; a spacing of 3 s. Each alone, or the first three. | 1 | 55 | no |
+| A standby hears nothing from the first moment (a bound) | 1 | 49 | |
+| **A.** A gateway that is behind sends outcomes along with its calls, as a frozen one did (`CallEscort`) | 2 to 5 | 50, 55, 55, 51 | yes |
+| A, and the rarer repeats | 2 to 5 | 29, 36, 32, 40 | no |
+| A, and **B.** a strained gateway mutes the radios on which it stands by | 2 to 7 | 55, 40, 56, 31, 37, 56 | yes |
+| A, B, and **C.** a turn counts towards strain every 400 ms while it lasts | 2 to 7 | 29, 27, 27, 29, 28, 30.4 | yes |
+| A to C, and **D.** lesser devices are told a spacing of four turns, which also stops their offers | 2 to 7 | 25, 21, 24, 19, 24, 28 | yes |
+| A to D, with reports gathered at the gateway; or more frames opened; or a longer spacing | 2 to 9 | Means of 22 to 26, and each had one of 30 or more | no |
+
+| share | before | A to D |
+|---|---|---|
+| An eighth, ten seeds | 55 to 58 s. Commands were late in all. | 15 to 30.1 s. Nine kept every limit. |
+| A fifth, three seeds | 46 to 55 s; 45 to 56% served | 4 to 8 s; 61 to 73% |
+| Three tenths, three seeds | 2 to 9 s; 74 to 85% | 1.2 to 1.7 s; 86 to 92% |
+
+**Wrong guesses.** That devices had to repeat more rarely: the firmware is unchanged. And that an escort would put a late gateway further behind: without one, none of its calls is of any use.
+
+**Where the limit is.** At an eighth the served cell's frames and the escorts' reports still take two fifths of the time, and next to nothing commits. The limits are kept only just, and whether one seed keeps them is close to chance.
+**The test's own seed still fails**, with one lock of 33 s in place of 88 locks of up to 55 s, so it stays the expected failure. A new test holds the fifth. These changes were not run on real processes.
+
+**Cost.** The [radio's driver](../../docs/reference/radio-driver.md) has one more datagram, which it may ignore. A backup that takes over while it is strained lacks the last half second's frames.

@@ -3,6 +3,7 @@
 `journal/index` writes this page.
 
 - [Which of the checks' excuses the promises allow](audit-of-excuses.md)
+- [The nine scripts of bad days](bad-days-scripts.md)
 - [Trying to break proofs, `if able`, out of service, early events and labels](breaking-failing-plant.md)
 - [Trying to break held stages](breaking-held-stages.md)
 - [Trying to break the fixes for bad days](breaking-the-bad-day-fixes.md)

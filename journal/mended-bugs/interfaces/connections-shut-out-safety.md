@@ -28,4 +28,4 @@ The thread works as much as before (7.6 s), but the slowest request took **1.3 s
 
 **What stays.** Setting up each connection, and its first 4 KiB, still come in order. So does a TLS handshake, and a flood of those was not tried. A request whose first TLS record is over about 3 KiB takes its turn among the long ones.
 
-**Test.** `AccessTest.aNodeWhoseConnectionsAreAllTakenStillTakesSafety`, `LongHeadTurnsTest`, and `checks/bugs/run connections-shut-out-safety`, which is back in CI unchanged.
+**Test.** `AccessTest.aNodeWhoseConnectionsAreAllTakenStillTakesSafety`, `LongHeadTurnsTest`, and `checks/bugs/run connections-shut-out-safety`, which is back in CI unchanged. Beside four other cases on two cores, of a machine with a load near 100, both variants passed three times of three. The slowest requests took 0.9 to 1.2 s, and 1.1 to 1.9 s for `whole`.

@@ -79,6 +79,7 @@ public final class Gateway {
         }
         Cell attached = new Cell(
                 cell, loop, random, radio, secret, air -> protocol.policies().create(loop, air, tuning));
+        attached.watchStrain(this::spareStandbys);
         cells.put(cell, new Attached(attached, new TreeMap<>()));
         follow(directory.current());
     }
@@ -125,6 +126,16 @@ public final class Gateway {
         return cells.values().stream()
                 .mapToLong(attached -> attached.cell().droppedFrames())
                 .sum();
+    }
+
+    private void spareStandbys() {
+        boolean isStrained = false;
+        for (Attached attached : cells.values()) {
+            isStrained |= attached.cell().epoch() != 0 && attached.cell().strain() > 0;
+        }
+        for (Attached attached : cells.values()) {
+            attached.cell().spare(isStrained);
+        }
     }
 
     private void receiveDirectory(String from, byte[] bytes) {

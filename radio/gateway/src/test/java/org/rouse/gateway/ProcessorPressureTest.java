@@ -48,6 +48,13 @@ class ProcessorPressureTest {
     }
 
     @Test
+    void aGatewaySaysThatItIsBehindBeforeAnEndlessTurnIsOver() {
+        queueUs = 60 * SECOND;
+        cell.clock.advance(3 * SECOND);
+        assertThat(cell.shard.front.strain).isGreaterThan(4);
+    }
+
+    @Test
     void aGatewayPlansNoMoreTriesAheadOfTheMessagesThatWait() {
         cell.fault("a0", Fault.Action.JAM, true);
         cell.command(0, 1, 1);

@@ -19,6 +19,9 @@ public record Datagram(long cell, long radio, Body body) {
     /** To the cell: this gateway's radio is here, and its clock shows this. */
     public record Attach(long clockUs) implements Body {}
 
+    /** To the cell: this gateway wants no {@link Arrived} until its next {@link Attach}. A driver may ignore it. */
+    public record Mute() implements Body {}
+
     /** To the cell: this radio is here, and is a unit of the device whose name gives this id. */
     public record Fit(long deviceName) implements Body {}
 

@@ -25,6 +25,7 @@ public final class DatagramCodec {
     private static final byte FIT = 8;
     private static final byte DATED_ATTACH = 16;
     private static final byte DATED_ARRIVED = 17;
+    private static final byte MUTE = 18;
     private static final byte DEVICE = 1;
     private static final byte GROUP = 2;
     private static final byte CELL = 3;
@@ -44,6 +45,8 @@ public final class DatagramCodec {
             out.put(ATTACH);
         } else if (body instanceof Datagram.Attach attach) {
             out.put(DATED_ATTACH).putLong(attach.clockUs());
+        } else if (body instanceof Datagram.Mute) {
+            out.put(MUTE);
         } else if (body instanceof Datagram.Fit fit) {
             out.put(FIT).putLong(fit.deviceName());
         } else if (body instanceof Datagram.Attached attached) {
@@ -91,6 +94,7 @@ public final class DatagramCodec {
         return switch (in.get()) {
             case ATTACH -> new Datagram.Attach(Datagram.UNDATED);
             case DATED_ATTACH -> new Datagram.Attach(in.getLong());
+            case MUTE -> new Datagram.Mute();
             case FIT -> new Datagram.Fit(in.getLong());
             case ATTACHED -> new Datagram.Attached(in.get());
             case SEND_DOWN -> new Datagram.SendDown(in.getLong(), frame(in), addressees(in));

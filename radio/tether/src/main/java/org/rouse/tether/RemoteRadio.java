@@ -25,6 +25,7 @@ public final class RemoteRadio implements GatewayRadio {
     private @Nullable Runnable pinger;
     private boolean pingedSinceGreeting;
     private boolean driverDatesFrames;
+    private boolean muted;
     private int unanswered;
     private int payloadLimitBytes = Frame.LEAST_PAYLOAD_LIMIT_BYTES;
 
@@ -61,6 +62,14 @@ public final class RemoteRadio implements GatewayRadio {
         attach();
     }
 
+    @Override
+    public void setMuted(boolean wanted) {
+        if (wanted != muted) {
+            muted = wanted;
+            attach();
+        }
+    }
+
     private void greet() {
         unanswered += isPresent() ? 1 : 0;
         if (!pingedSinceGreeting) {
@@ -76,6 +85,9 @@ public final class RemoteRadio implements GatewayRadio {
             link.send(new Datagram.Attach(Datagram.UNDATED));
         }
         link.send(new Datagram.Attach(loop.nowUs()));
+        if (muted) {
+            link.send(new Datagram.Mute());
+        }
     }
 
     @Override

@@ -21,6 +21,9 @@ public interface GatewayRadio {
      */
     default void ping(Runnable answered) {}
 
+    /** While it is muted it need pass on no frames of devices, since even dropping them takes the gateway's time. It starts unmuted. */
+    default void setMuted(boolean muted) {}
+
     /** In place of any earlier listener. */
     void listen(Listener listener);
 

@@ -165,7 +165,7 @@ public final class SimulatedCell {
 
     private void deliver(Frame frame, int hops) {
         for (Port port : List.copyOf(ports)) {
-            if (port.listener != null) {
+            if (port.listener != null && !port.muted) {
                 port.listener.received(frame, hops);
             }
         }
@@ -176,12 +176,18 @@ public final class SimulatedCell {
         private final DataChannel.Transmitter transmitter = air.addGateway();
         private @Nullable Listener listener;
         private boolean detached;
+        private boolean muted;
 
         private Port() {}
 
         @Override
         public int payloadLimitBytes() {
             return format.payloadLimitBytes();
+        }
+
+        @Override
+        public void setMuted(boolean wanted) {
+            muted = wanted;
         }
 
         @Override

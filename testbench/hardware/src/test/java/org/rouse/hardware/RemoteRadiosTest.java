@@ -80,6 +80,23 @@ class RemoteRadiosTest {
     }
 
     @Test
+    void aMutedRadioPassesNoFramesAndStaysPresent() {
+        rig.probe(0).onCall = board -> board.send(frame(1));
+        radio.setMuted(true);
+        rig.clock.advance(5 * SECOND_US);
+        radio.wake(1, List.of(WakeAddress.CELL));
+        rig.clock.advance(100_000);
+        assertThat(rig.probe(0).left).hasSize(1);
+        assertThat(ear.frames).isEmpty();
+        assertThat(radio.isPresent()).isTrue();
+
+        radio.setMuted(false);
+        radio.wake(2, List.of(WakeAddress.CELL));
+        rig.clock.advance(100_000);
+        assertThat(ear.frames).hasSize(1);
+    }
+
+    @Test
     void aFrameThatWaitedOutAGatewaysPauseIsDroppedAndLaterOnesAreNot() {
         rig.probe(0).onCall = board -> board.send(frame(1));
         radio.wake(1, List.of(WakeAddress.CELL));

@@ -115,6 +115,11 @@ final class GatewayMachine extends SimulatedNode {
         }
 
         @Override
+        public void setMuted(boolean muted) {
+            port.setMuted(muted);
+        }
+
+        @Override
         public void listen(Listener listener) {
             port.listen(new Listener() {
                 @Override

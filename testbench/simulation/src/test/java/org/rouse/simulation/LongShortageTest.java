@@ -33,6 +33,14 @@ class LongShortageTest {
     }
 
     @Test
+    void gatewaysWithAFifthOfTheirProcessorTimeKeepTheTimeLimits() {
+        Scenario scenario = peak(2, 1);
+
+        assertThat(brokenLimits(scenario, OverloadedCampus.gateways(scenario), GATEWAY_NEEDS / 5))
+                .isEmpty();
+    }
+
+    @Test
     @KnownBug(name = "gateway-overload", failsWith = "the limits that were broken")
     void gatewaysThatCanBarelyReadTheirRadiosKeepTheTimeLimits() {
         Scenario scenario = peak(2, 1);

@@ -76,9 +76,14 @@ public final class Air {
         return !radio.isPresent() || ofFrames.isDead() || ofCalls.isDead();
     }
 
-    /** Whether it keeps up, and yet is so often frozen that devices are asleep again when it learns that their call has ended. */
+    /** Whether it is so far behind, or so often frozen, that devices are asleep again when it learns that their call has ended. */
     public boolean learnsOfCallsTooLate() {
-        return lateCallReports == LATE_IN_A_ROW && strain.lagUs() == 0;
+        return lateCallReports == LATE_IN_A_ROW;
+    }
+
+    /** What the gateway's lack of time asks of this device: see {@link ProcessorPressure#spacingUs}. */
+    public long spacingUs(Peer peer) {
+        return peer.isUrgent() ? 0 : strain.spacingUs();
     }
 
     public RadioTiming timing() {
@@ -168,6 +173,12 @@ public final class Air {
     void setEpoch(int newEpoch) {
         epoch = newEpoch;
         onStandby = false;
+        radio.setMuted(false);
+    }
+
+    /** On standby, all that it hears is for a take-over that may never come. So that is the first work to go. */
+    void spare(boolean gatewayIsStrained) {
+        radio.setMuted(onStandby && gatewayIsStrained);
     }
 
     void standBy() {

@@ -101,6 +101,16 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         keeper = building;
     }
 
+    /** The watcher is run whenever {@link #strain} may have changed. */
+    public void watchStrain(Runnable watcher) {
+        air.strain().watch(watcher);
+    }
+
+    /** Tells it whether any of the gateway's cells finds time short. One on standby looks too rarely to know by itself. */
+    public void spare(boolean gatewayIsStrained) {
+        air.spare(gatewayIsStrained);
+    }
+
     public long droppedFrames() {
         return strangers
                 + Arrays.stream(Drops.Cause.values())
@@ -243,6 +253,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
 
     @Override
     public void received(Frame frame, int hops) {
+        air.strain().lookAtTheTurn();
         Peer peer = byHardwareId.get(frame.source());
         double delivery = peer == null ? 1 : peer.path().delivery();
         // Each frame that arrives stands for some that were lost, about halfway.

@@ -19,13 +19,16 @@ public final class ProcessorPressure {
     private static final long BEHIND_US = 50_000;
 
     private static final long LEAST_APART_US = 90_000;
+    private static final long LONGEST_PIECE_US = 400_000;
     private static final double RISE = 0.7;
     /** Long turns are few, so each counts for up to so many. */
     private static final double STEEPEST = 4;
 
     private static final double FALL = 0.2;
+    private static final int TURNS_TO_AN_ANSWER = 4;
 
     private final Loop loop;
+    private Runnable watcher = () -> {};
     private boolean timing;
     private long timedUs = Long.MIN_VALUE / 2;
     private long turnUs;
@@ -45,16 +48,35 @@ public final class ProcessorPressure {
         return lagUs >= BEHIND_US;
     }
 
+    /** How long lesser devices should leave between their reports, or zero. A report and its answer take a few turns. */
+    public long spacingUs() {
+        return isBehind() ? TURNS_TO_AN_ANSWER * lagUs : 0;
+    }
+
+    /** The watcher is run whenever the level may have changed. */
+    void watch(Runnable newWatcher) {
+        watcher = newWatcher;
+    }
+
     int level() {
         return (int) level;
     }
 
     /** Times a turn: the timers that are due, and all that is queued, which timers alone would pass. */
     void measure() {
+        lookAtTheTurn();
         if (!timing && loop.nowUs() - timedUs >= LEAST_APART_US) {
             timing = true;
             timedUs = loop.nowUs();
             loop.after(0, () -> afterTheQueue(() -> loop.after(0, this::turned)));
+        }
+    }
+
+    /** A turn that goes on and on counts piece by piece, since it may never end unless the gateway takes on less. */
+    void lookAtTheTurn() {
+        if (timing && loop.nowUs() - timedUs >= LONGEST_PIECE_US) {
+            count();
+            timedUs = loop.nowUs();
         }
     }
 
@@ -64,9 +86,13 @@ public final class ProcessorPressure {
     }
 
     private void turned() {
+        timing = false;
+        count();
+    }
+
+    private void count() {
         long tookUs = loop.nowUs() - timedUs;
         long shorterUs = Math.min(turnUs, tookUs);
-        timing = false;
         turnUs = tookUs;
         lagUs = shorterUs >= LAGGING_US ? shorterUs : 0;
         if (isBehind()) {
@@ -74,5 +100,6 @@ public final class ProcessorPressure {
         } else if (tookUs < BEHIND_US) {
             level = Math.max(0, level - FALL);
         }
+        watcher.run();
     }
 }

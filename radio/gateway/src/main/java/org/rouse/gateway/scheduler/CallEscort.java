@@ -8,7 +8,7 @@ import org.rouse.gateway.cell.RadioTiming;
 import org.rouse.wire.Downlink;
 
 /**
- * Gets outcomes to sleepers from a gateway that is frozen for longer than they listen. It cannot send a frame once a call has
+ * Gets outcomes to sleepers from a gateway that is frozen or behind for longer than they listen. It cannot send a frame once a call has
  * ended, so it hands the radio both together, with copies of the frame that last until the call's devices are awake.
  */
 final class CallEscort {
@@ -28,6 +28,12 @@ final class CallEscort {
                 if (part.isOutcome()) {
                     frame.addOutcome(contact.peer, part, Downlink.Ack.NOW);
                 }
+            }
+        }
+        for (Contact contact : called) {
+            long spacingUs = air.spacingUs(contact.peer);
+            if (spacingUs > 0 && contact.peer.knowsNewItems()) {
+                frame.add(contact.peer, new Downlink.Spacing(contact.peer.address(), (int) (spacingUs / 1_000)));
             }
         }
         if (frame.isEmpty()) {

@@ -200,6 +200,11 @@ final class Channel {
         return air.strain().lagUs();
     }
 
+    /** The spacing that the device is to be told, for the sake of the channel or of the gateway's time, or zero. */
+    long spacingUs(Contact contact) {
+        return Math.max(contact.lacksSpacing ? reportRation.spacingUs() : 0, air.spacingUs(contact.peer));
+    }
+
     /** A frame's first hop is over. Whatever it waited for has about as long again to go. */
     void sent(long nowUs, long waitedUs, long otherHopsUs) {
         long othersUs = Math.max(0, Math.max(clearUs - nowUs, waitedUs));

@@ -232,8 +232,8 @@ final class FrameDraft {
     }
 
     private void space(Contact contact) {
-        long spacingUs = channel.reportRation.spacingUs();
-        if (spacingUs > 0 && contact.lacksSpacing && frame.hasNewItems()) {
+        long spacingUs = channel.spacingUs(contact);
+        if (spacingUs > 0 && frame.hasNewItems()) {
             Peer peer = contact.peer;
             contact.lacksSpacing = !frame.add(peer, new Downlink.Spacing(peer.address(), (int) (spacingUs / 1_000)));
         }

@@ -117,7 +117,12 @@ public final class CellHub {
                 radio.wake(call.ticket(), call.addresses());
                 return true;
             }
+            if (body instanceof Datagram.Mute) {
+                radio.setMuted(true);
+                return true;
+            }
             if (body instanceof Datagram.Attach attach) {
+                radio.setMuted(false);
                 dates = attach.clockUs() != Datagram.UNDATED;
                 clockAheadUs = dates ? attach.clockUs() - loop.nowUs() : 0;
                 return true;
