@@ -26,6 +26,7 @@
 - [The shard's records, the first bad days, and the chip](records-bad-days-and-the-chip.md)
 - [The second hunt and fixes after 0.4.0](second-hunt-after-0.4.0.md)
 - [Held stages, failing plant, and the shard's speed](stages-plant-and-speed.md)
+- [A sweep before the release, and what its seeds showed](sweep-before-the-release.md)
 - [Sweeps of the soak after 0.4.0](sweeps-after-0.4.0.md)
 - [The third hunt after 0.4.0, and the work on time limits](third-hunt-after-0.4.0.md)
 - [Timing held stages and the shorter firing against 0.4.1](timing-stages-and-speed.md)

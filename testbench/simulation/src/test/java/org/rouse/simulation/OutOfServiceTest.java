@@ -6,9 +6,11 @@ import static org.rouse.messages.proto.Urgency.NORMAL;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Recall;
@@ -189,6 +191,27 @@ class OutOfServiceTest {
         site.sample("b1/smoke-1", "alarm", Value.of(1));
         site.pass(5);
         return site;
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "b1/damper | put b1/damper (\"open\", 1)",
+                "b1/smoke-1 | rd b1/smoke-1 (\"alarm\", 0); put b1/damper (\"open\", 1)"
+            })
+    void aTransactionThatOnlyWaitsForAnotherBuildingDoesNotCommitAfterTheOrder(String device, String lines) {
+        EditedCampus site = new EditedCampus(POINTS + "b2/valve,open,actuator,number,,0,\n", "");
+        site.device("b2/valve", Action.JAM, true);
+        CompletableFuture<ShardReply> answer = site.send("k", lines + "; put b2/valve (\"open\", 1)");
+        site.passMs(400);
+
+        order(site, out(device, 60));
+        site.device("b2/valve", Action.JAM, false);
+
+        assertThat(site.await(answer).getAnswer().getDecision().getDetail())
+                .isEqualTo("ann has taken the device out of service");
+        assertThat(site.moves("b1/damper")).isEmpty();
     }
 
     private static ServiceOrder.Builder out(String device, long seconds) {

@@ -29,8 +29,10 @@ import org.rouse.shard.state.SafetyNeeds;
 public final class ServiceOrders {
     private final LeaderContext context;
     private final Consumer<DeviceSpec> onChange;
+    private final Consumer<String> onTakenOut;
 
-    public ServiceOrders(LeaderContext context, Consumer<DeviceSpec> onChange) {
+    public ServiceOrders(LeaderContext context, Consumer<DeviceSpec> onChange, Consumer<String> onTakenOut) {
+        this.onTakenOut = onTakenOut;
         this.context = context;
         this.onChange = onChange;
     }
@@ -100,6 +102,7 @@ public final class ServiceOrders {
                         .setWhy(order.getWhy())
                         .setLeaveOut(order.getLeaveOut())
                         .setUntilSteadyUs(context.steadyUs() + order.getForMs() * 1000));
+        onTakenOut.accept(device.getName());
     }
 
     /** A hold that nobody has released may be older than anyone remembers, so somebody has to see it. */

@@ -89,7 +89,7 @@ final class EarlyEventFilter {
                 if (standing == Standing.MET) {
                     counting.add(take);
                 } else if (!counting.contains(take) && lines.isMeant(line, event, bags)) {
-                    discard(take, standing);
+                    discard(line, take, standing);
                 }
             }
         }
@@ -179,7 +179,7 @@ final class EarlyEventFilter {
     }
 
     /** An event that another rule is about to take has been served, and needs no record. */
-    private void discard(Effect.Take event, Standing standing) {
+    private void discard(Line.Seek line, Effect.Take event, Standing standing) {
         List<Trigger> takers = trigger.firings.takersOf(event.bag()).stream()
                 .filter(other -> !other.equals(trigger)
                         && EventOrder.takes(other, event.bag(), event.entry())
@@ -192,10 +192,14 @@ final class EarlyEventFilter {
         if (takers.stream().anyMatch(other -> isMetWith(other, event))) {
             return;
         }
+        // No match shows an event that is heard of only when its lines have failed.
+        boolean cameTooLate = !admitted.contains(event)
+                && earliestUs(event) != UNDATED_US
+                && lines.wereMetAfter(earliestUs(event), MatchTimeline.BLUR_US, line, event.entry());
         String why = "it discarded the event " + event.entry().tuple() + " of " + event.bag()
                 + (standing == Standing.UNKNOWN
                         ? ", since nothing shows that its other lines had been met ever since that came"
-                        : admitted.contains(event)
+                        : admitted.contains(event) || cameTooLate
                                 ? ", since its other lines ceased to be met before that was served"
                                 : ", which came before its other lines were known to be met");
         FailureLog failures = trigger.firings.failures;
@@ -206,7 +210,7 @@ final class EarlyEventFilter {
                     rule,
                     why + "; write '" + EarlyEvents.DISCARD.line() + "' or '" + EarlyEvents.KEEP.line()
                             + "' in the rule");
-        } else if (standing == Standing.UNKNOWN && failures.callsAPerson(rule)) {
+        } else if ((standing == Standing.UNKNOWN || cameTooLate) && failures.callsAPerson(rule)) {
             failures.alarm("missed", rule, why);
         }
     }

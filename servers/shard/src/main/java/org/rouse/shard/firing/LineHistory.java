@@ -26,6 +26,7 @@ import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Extremes;
 import org.rouse.tuples.Pattern;
+import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /** The steps of one line of a rule, and its watermark. A step is dated by when it happened, and not by when the shard heard of it. */
@@ -58,6 +59,9 @@ final class LineHistory {
 
     /** No later step is other than {@linkplain Step#isPlain plain}. */
     private long lastOddUs = Long.MIN_VALUE;
+
+    /** For a {@code none} that began before its sensor's first reading, the time of that, which may be yet to come. */
+    private long firstReadUs = EVER_US;
 
     private int unlogged;
     private long allGaps = -1;
@@ -162,6 +166,24 @@ final class LineHistory {
     void begin(Step first) {
         lastChangedUs = context.plan().imports(bag()) ? context.steadyUs() : loggedChangeUs();
         add(first);
+        Value point = line.is(Line.Verb.NONE) ? line.fields().get(0).condition().only() : null;
+        if (point != null
+                && context.plan().role(bag(), Tuple.of(point)) == PointSpec.Role.SENSOR
+                && context.state().device(bag()).incarnation() == 0) {
+            firstReadUs = Long.MAX_VALUE;
+        }
+    }
+
+    /** Notes the first reading of its point, if these bags have just come to show one. */
+    void followUnreadSensor(Bags bags, long atUs) {
+        if (firstReadUs == Long.MAX_VALUE && bags.find(bag(), ofItsPoint()).hasNext()) {
+            firstReadUs = atUs;
+        }
+    }
+
+    /** Whether its device is known to have had no reading of the point before this time. */
+    boolean isNoneOfAnUnreadSensorUntil(long atUs) {
+        return firstReadUs >= atUs && !isUnheardAt(atUs);
     }
 
     /** When the log last changed its bag, if that is one of this building's. */
@@ -426,9 +448,12 @@ final class LineHistory {
 
     private List<Entry> readings() {
         List<Entry> found = new ArrayList<>(1);
-        Pattern ofItsPoint = new Pattern(List.of(line.fields().get(0).condition(), Condition.ANY));
-        context.state().shardBags().find(bag(), ofItsPoint).forEachRemaining(found::add);
+        context.state().shardBags().find(bag(), ofItsPoint()).forEachRemaining(found::add);
         return found;
+    }
+
+    private Pattern ofItsPoint() {
+        return new Pattern(List.of(line.fields().get(0).condition(), Condition.ANY));
     }
 
     boolean hasANewSummary() {

@@ -13,6 +13,7 @@ import org.rouse.shard.firing.LineHistory.Step;
 import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Mark;
+import org.rouse.shard.state.Lists;
 
 /**
  * Puts on record the matches that ended without a commit. A record is never taken back, so a match is {@code missed} only once it holds whatever
@@ -60,14 +61,17 @@ final class MissRecorder {
     long judge() {
         long neededUs = Long.MAX_VALUE;
         for (Match match : timeline.matches()) {
-            if (!match.isOpen() && !history.isSettled(match) && wasDue(match) && !judge(match)) {
+            if (!match.isOpen() && restsOnAnUnreadSensor(match)) {
+                history.settle(match.beginUs());
+            } else if (!match.isOpen() && !history.isSettled(match) && wasDue(match) && !judge(match)) {
                 neededUs = Math.min(neededUs, Math.min(match.beginUs() - 1, doubtedFromUs(match)));
             } else if (!history.isSettled(match) && match.isOpen()) {
                 neededUs = Math.min(neededUs, doubtedFromUs(match));
             }
             tellOfRepeats(match);
         }
-        for (LineHistory track : timeline.isOnOneBag && dwellUs == 0 ? List.<LineHistory>of() : timeline.tracks) {
+        for (LineHistory track :
+                timeline.tracks.size() == 1 && dwellUs == 0 ? List.<LineHistory>of() : timeline.tracks) {
             Step gap = track.at(track.last().atUs() - 1);
             if (gap.isUnobserved() && track.isUnheardAt(track.last().atUs() + MatchTimeline.BLUR_US)) {
                 neededUs = Math.min(neededUs, gap.atUs());
@@ -118,7 +122,8 @@ final class MissRecorder {
         Step joined = track.at(match.beginUs() - 1);
         Step gap = track.at(joined.atUs() - 1);
         return track.stepsAt(match.beginUs())
-                        && (gap.watch() == LineHistory.Watch.UNFOLLOWED || gap.watch() == LineHistory.Watch.BLIND)
+                        && gap.isUnobserved()
+                        && (dwellUs == 0 || gap.watch() != LineHistory.Watch.UNREAD)
                         && match.beginUs() - joined.atUs() < FIRST_READING_US
                 ? gap
                 : null;
@@ -126,11 +131,11 @@ final class MissRecorder {
 
     /** The bags whose readings are dated by their joins, and may have stood for long enough before to make this match due. */
     private List<String> joinedTooLate(Match match) {
-        long dueFromUs = match.endUs() - dwellUs;
+        long dueFromUs = match.endUs() - (dwellUs > 0 ? dwellUs : MatchTimeline.BLUR_US);
         return bagsOf(track -> {
             Step gap = gapBefore(track, match);
             return gap != null
-                    && dueFromUs >= gap.atUs()
+                    && dueFromUs >= Math.max(gap.atUs(), timeline.horizonUs())
                     && dueFromUs < match.beginUs()
                     && timeline.truth.times(dueFromUs, match.beginUs()).stream()
                             .allMatch(atUs -> timeline.truth.mayHold(
@@ -152,7 +157,18 @@ final class MissRecorder {
         Long crossedWallUs = current == null ? null : history.crossedWallUs(current);
         if (current != null && crossedWallUs != null && !history.isSettled(current) && !history.wasOwed(current)) {
             mayHaveRunOut(crossedWallUs, List.of(), true);
+        } else if (current != null && isTimedAgain(current)) {
+            String why = "its timer had started again, and the rule was changed before that ran out";
+            failures.mayHaveMissed(rule, why, List.of(), !history.wasAttempted(current));
         }
+    }
+
+    /** Whether it has lasted its time and had no commit, and yet is not due. It then leaves no debt to the rule's next text. */
+    private boolean isTimedAgain(Match current) {
+        return dwellUs > 0
+                && trigger.owed == null
+                && !history.isSettled(current)
+                && context.steadyUs() - timeline.timedFromUs(current) >= dwellUs;
     }
 
     private void mayHaveRunOut(long beganWallUs, List<String> blind, boolean needsRecord) {
@@ -177,9 +193,30 @@ final class MissRecorder {
                     || !joinedTooLate(match).isEmpty();
         }
         return !stillWaits(match)
-                && (history.wasOwed(match)
-                        || match.endUs() - match.beginUs() >= MatchTimeline.BLUR_US
-                        || !timeline.isBlurred(match.beginUs(), match.endUs()));
+                && (!isTooBrief(match) || !joinedTooLate(match).isEmpty());
+    }
+
+    /** Whether the errors of its times may be all that has made it a match. */
+    private boolean isTooBrief(Match match) {
+        return dwellUs == 0
+                && !history.wasOwed(match)
+                && match.endUs() - match.beginUs() < MatchTimeline.BLUR_US
+                && timeline.isBlurred(match.beginUs(), match.endUs());
+    }
+
+    /** A {@code none} is not met by a sensor that has yet to give its first reading. */
+    private boolean restsOnAnUnreadSensor(Match match) {
+        return Lists.any(timeline.tracks, track -> track.isNoneOfAnUnreadSensorUntil(match.endUs()));
+    }
+
+    /** A device that comes back tells of its readings one by one, so the first stands beside another's old one for a moment. */
+    private boolean liesBetweenFirstReadings(Match match) {
+        return match.endUs() - match.beginUs() < FIRST_READING_US
+                && Lists.any(
+                        timeline.tracks,
+                        track -> !track.stepsAt(match.beginUs())
+                                && track.stepsAt(match.endUs())
+                                && track.isBlindAt(match.beginUs()));
     }
 
     /** Whether only a guessed time or an edit has made it too short for its timer. */
@@ -256,6 +293,10 @@ final class MissRecorder {
     }
 
     private boolean isSure(Match match) {
+        if (liesBetweenFirstReadings(match)
+                || (isTooBrief(match) && !joinedTooLate(match).isEmpty())) {
+            return false;
+        }
         if (timeline.tracks.isEmpty() || (timeline.isOnOneBag && dwellUs == 0)) {
             return true;
         }
@@ -337,8 +378,8 @@ final class MissRecorder {
         }
         boolean isSettledBefore = history.settledWithin(match.beginUs(), takeover.atUs()) != null;
         boolean isSettledAfter = history.settledWithin(takeover.atUs(), takeover.untilUs()) != null;
-        if (!isSettledBefore
-                && (stage != Stage.MAY_WAIT || (isSettledAfter && takeover.before() == LineHistory.Watch.BLIND))) {
+        boolean wasUntried = takeover.before() == LineHistory.Watch.BLIND || history.crossedWallUs(match) != null;
+        if (!isSettledBefore && (stage != Stage.MAY_WAIT || (isSettledAfter && wasUntried))) {
             if (stage == Stage.MAY_WAIT && !takeover.carriers().isEmpty() && inquiries.awaitsCarrier(takeover, false)) {
                 return false;
             }
@@ -396,7 +437,7 @@ final class MissRecorder {
                 ? takeover.joiner().at(takeover.atUs() - 1).atUs()
                 : takeover.atUs();
         // A match that this leader found standing is dated by that, which may be after its sensor was last heard.
-        if (dwellUs == 0 || untilUs - timeline.beganUs(match) >= dwellUs) {
+        if (dwellUs == 0 || untilUs - timeline.beganUs(match) >= dwellUs || history.crossedWallUs(match) != null) {
             doubt(takeover, "its match may have ended and begun again while ", !history.wasAttempted(match));
             history.settle(match.beginUs());
         }

@@ -44,6 +44,9 @@ final class NewSteps {
                 atUs = Math.max(atUs, track.last().atUs() + 1);
             }
         }
+        for (LineHistory track : tracks) {
+            track.followUnreadSensor(sight.bags(), atUs);
+        }
         if (news.isEmpty()) {
             return null;
         }

@@ -103,6 +103,18 @@ final class OtherLines {
         return !isMet ? Standing.UNMET : fromUs > eventUs ? Standing.UNKNOWN : Standing.MET;
     }
 
+    /** Whether the lines stayed met for so long after the event, though they have failed since. */
+    boolean wereMetAfter(long eventUs, long forUs, Line.Seek line, Entry event) {
+        Sight earlier = null;
+        for (Sight sight : sights) {
+            if (earlier != null && earlier.fromUs <= eventUs && sight.fromUs >= eventUs + forUs) {
+                return earlier.tuples == null || isMet(besides(line), line, event, bagsOf(earlier.tuples));
+            }
+            earlier = sight;
+        }
+        return false;
+    }
+
     /** The lines without those that take other events or need their values. Events may wait for each other. */
     private List<Line> besides(Line.Seek own) {
         List<Line> lines = new ArrayList<>();

@@ -131,8 +131,15 @@ final class UnknownTimes {
                 && !isJudged(track, fromUs)
                 && track.mayHold(ended)
                 && Lists.any(timeline.tracks, isForgotten)
-                && timeline.matches().stream().noneMatch(match -> match.beginUs() < untilUs && match.endUs() > fromUs)
+                && (timeline.matches().stream().noneMatch(match -> match.beginUs() < untilUs && match.endUs() > fromUs)
+                        || goesOnOnlyByForgottenLines(track, untilUs))
                 && timeline.truth.mayHold(fromUs, isForgotten);
+    }
+
+    /** An alternative that fits now is presumed to have done so all along, and hides the end of the line's own match. */
+    private boolean goesOnOnlyByForgottenLines(LineHistory track, long atUs) {
+        Predicate<LineHistory> isForgotten = forgottenBeside(track, atUs + timeline.blurUs(atUs));
+        return timeline.matchAt(atUs) != null && !timeline.truth.holds(atUs, isForgotten);
     }
 
     /** A sensor that fits as it comes back from a gap came to do so at some time in it. The other lines may have held and ended since. */

@@ -7,6 +7,7 @@ import org.rouse.messages.VotingTime;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.StaleVote;
 
@@ -23,9 +24,9 @@ public final class StaleVotes {
     /** Those among the facts of an entry that was proposed at this steady time, and has waited this long. */
     public static List<StaleVote> among(List<Fact> facts, long proposedUs, long waitedUs) {
         List<StaleVote> found = new ArrayList<>(0);
-        long waitedMs = waitedUs / 1000;
         for (Fact fact : facts) {
             Decision decision = fact.getDecided().getDecision();
+            long waitedMs = (beforeProposalUs(fact.getDecided(), proposedUs) + waitedUs) / 1000;
             long ageMs = Math.min(decision.getVoteAgeMs() + waitedMs, VotingTime.UNKNOWN_AGE_MS);
             boolean outlastedAnEvent = fact.getDecided().hasEventsLastUntilUs()
                     && proposedUs + waitedUs > fact.getDecided().getEventsLastUntilUs();
@@ -41,6 +42,11 @@ public final class StaleVotes {
             }
         }
         return found;
+    }
+
+    /** A decision waits for the log's next beat, and its leader may stand still meanwhile. */
+    private static long beforeProposalUs(Decided decided, long proposedUs) {
+        return decided.getSteadyUs() == 0 ? 0 : Math.max(0, proposedUs - decided.getSteadyUs());
     }
 
     public static Decision withAge(Decision commit, StaleVote stale) {

@@ -133,6 +133,15 @@ final class BranchGuard {
         }
     }
 
+    /** A branch that has its votes is not judged again while it waits for other shards. One that has made no promise has to begin again. */
+    void recallFrom(String outOfService) {
+        for (BagClaim claim : claims.allOn(outOfService)) {
+            if (claim.leftOut == null && !claim.branch.state.isPrepared()) {
+                stopSoon(claim.branch, claim.branch.lost(outOfService, "the device has been taken out of service"));
+            }
+        }
+    }
+
     /** Takes back the word of a branch that only waits for other shards, if an exempt commit has made it unsafe since it was judged. */
     private void recall(Branch branch) {
         boolean waits = branch.state.isPrepared()

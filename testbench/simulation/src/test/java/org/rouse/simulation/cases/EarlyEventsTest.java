@@ -6,6 +6,7 @@ import static org.rouse.simulation.cases.HeldOutputTest.lines;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rouse.record.Attempt;
@@ -231,6 +232,27 @@ class EarlyEventsTest {
 
     private static List<String> stories(Played played) {
         return played.attempts("reset").stream().map(Played::story).toList();
+    }
+
+    @Test
+    void aPressThatIsHeardOnlyAfterItsLinesHaveFailedCallsAPerson() {
+        Stage stage = stage("discard", "rd a/smoke ('v', 0)")
+                .fault("at: 3s, do: jam, target: device a/panel, for: 22s")
+                .sample(5_000, "a/panel", 1, "")
+                .sample(15_000, "a/smoke", 1, "");
+        CompletableFuture<List<String>> alarms = stage.alarmsAt(50_000);
+
+        assertThat(stage.play(60).commits("reset")).isEmpty();
+        assertThat(alarms.join()).contains("missed reset");
+    }
+
+    @Test
+    void anEventThatAnIfRulesOutIsNotEarly() {
+        Played played = stage("discard", "if ?n > 5; rd a/smoke ('v', 0)")
+                .sample(5_000, "a/panel", 1, "")
+                .play(60);
+
+        assertThat(played.attempts("reset")).isEmpty();
     }
 
     private static Stage smokeFrom5To20(Stage stage) {

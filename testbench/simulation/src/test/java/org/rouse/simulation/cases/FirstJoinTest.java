@@ -3,6 +3,7 @@ package org.rouse.simulation.cases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,5 +24,17 @@ class FirstJoinTest {
 
         assertThat(stage.playUnjudged(30).record().transactions())
                 .noneMatch(attempt -> attempt.doubt().mayHaveMissed());
+    }
+
+    @Test
+    void theFirstReadingsOfOneSensorMakeNoMatchBetweenThem(@TempDir Path folder) {
+        Played played = new Stage(folder)
+                .device("a/probe", "sensor", "1")
+                .withSensor("a/probe", "w")
+                .rules("bag a/notes")
+                .rules("rule note; when; rd a/probe (\"v\", 1); none a/probe (\"w\", 0); do; put a/notes (1); end")
+                .play(20);
+
+        assertThat(played.attempts("note")).isEmpty();
     }
 }

@@ -239,6 +239,28 @@ class PausedTimersTest {
         assertThat(stories(stage)).containsExactly("may have missed [a/x]");
     }
 
+    @Test
+    void aLateMatchFromBeforeAnEditIsOnRecordThoughAnotherAlternativeFitsNow() {
+        Stage stage = room("when; rd a/x (\"v\", > 0); or a/y (\"v\", > 0)")
+                .fault("at: 5s, do: jam, target: device a/x, for: 45s")
+                .sample(12_000, "a/x", 1, "")
+                .sample(16_000, "a/x", 0, "")
+                .sample(25_000, "a/y", 1, "")
+                .at(38_000, this::edit);
+
+        assertThat(stories(stage)).contains("may have missed [a/x]");
+    }
+
+    @Test
+    void aMatchThatCameDueInAPauseIsOnRecordThoughAnEditStopsItsNextTimer() {
+        Stage stage = pausedFrom10To40("rd a/x (\"v\", > 0)", false)
+                .sample(5_000, "a/x", 1, "")
+                .at(48_000, this::edit)
+                .sample(52_000, "a/x", 0, "");
+
+        assertThat(stories(stage)).hasSize(1).allMatch(story -> story.contains("missed"));
+    }
+
     private Stage editedWhileUnheard(String alsoWhen, int endsMs, boolean failsOver) {
         Stage stage = room("when for 16s; rd a/x (\"v\", > 0)" + alsoWhen)
                 .fault("at: 5s, do: jam, target: device a/x, for: 45s")

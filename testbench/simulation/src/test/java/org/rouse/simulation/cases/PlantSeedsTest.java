@@ -37,6 +37,22 @@ class PlantSeedsTest {
         assertThat(played.moves("a/gas")).containsExactly(0L);
     }
 
+    @Test
+    void aWayOutTimesItsHoldsThoughTheFirstStageIsStillPending() {
+        Played played = new Stage(folder)
+                .device("a/s", "sensor", "0")
+                .device("a/flow", "sensor", "0")
+                .actuators("a/valve", "a/fan", "a/damper")
+                .rules(lines("rule go; may end apart; when; rd a/s ('v', 1); do; put a/valve ('v', 1);"
+                        + " then when rd a/flow ('v', 1) within 6s; put a/fan ('v', 1);"
+                        + " else; hold a/fan ('v', 2) for 8s; hold a/damper ('v', 2) for 3s; end"))
+                .sample(5_000, "a/s", 1, "")
+                .fault("when: decided go, do: jam, target: device a/valve, for: 30s")
+                .play(70);
+
+        assertThat(played.moves("a/damper")).containsExactly(2L, 0L);
+    }
+
     @ParameterizedTest
     @CsvSource({"3s, false", "45s, true", "70s, true"})
     void aTimedHoldThatKeepsAnInterlockIsReplacedOnlyByOneThatEndsNoSooner(String time, boolean commits) {

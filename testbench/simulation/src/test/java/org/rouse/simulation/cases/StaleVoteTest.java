@@ -49,6 +49,32 @@ class StaleVoteTest {
         assertThat(fan.join()).containsExactly(1L);
     }
 
+    /** One of these pauses falls between the decision and the log's next beat. */
+    @Test
+    void aVoteGoesOnAgingBeforeItsDecisionIsProposed(@TempDir Path folder) {
+        long decidedMs = unhurried(folder).play(15).commits("note").get(0).decidedUs() / 1000;
+
+        int reported = 0;
+        for (long atMs = decidedMs - 4; atMs <= decidedMs; atMs++) {
+            Stage stage = unhurried(folder);
+            for (int node = 1; node <= 3; node++) {
+                stage.fault("at: " + atMs + "ms, do: pause, target: coordinator " + node + ", for: 4s");
+            }
+            reported +=
+                    stage.play(30).record().extras(RecordLine.StaleVote.class).size();
+        }
+        assertThat(reported).isPositive();
+    }
+
+    /** Only a safety rule's decision is written at once. */
+    private static Stage unhurried(Path folder) {
+        return new Stage(folder)
+                .device("a/probe", "sensor", "0")
+                .actuators("b/fan")
+                .rules("rule note; when; rd a/probe (\"v\", 1); do; put b/fan (\"v\", 2); end")
+                .sample(6_000, "a/probe", 1, "");
+    }
+
     private static Stage smoke(Path folder) {
         return new Stage(folder)
                 .device("a/smoke", "sensor", "0")

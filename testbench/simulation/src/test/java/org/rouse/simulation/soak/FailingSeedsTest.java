@@ -19,6 +19,11 @@ class FailingSeedsTest {
     }
 
     @Test
+    void aNoneWasNotMetBeforeItsSensorJoined() {
+        assertHolds(131_002_313);
+    }
+
+    @Test
     void aLaterStageFollowsPromptly() {
         assertHolds(9_105_300);
     }

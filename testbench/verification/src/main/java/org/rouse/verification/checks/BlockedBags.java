@@ -11,10 +11,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.rules.SyntaxException;
@@ -77,6 +79,7 @@ final class BlockedBags {
                 promisedUntilUs.put(op.bag(), attempt.decidedUs() + TimeBounds.LOCK_US);
             }
         }
+        keptBySafety(attempt).forEach(bag -> promisedUntilUs.put(bag, attempt.decidedUs() + TimeBounds.LOCK_US));
         if (ranOutOfTime(attempt)
                 && wasRefusedAsTooWide(attempt, bagsOf(attempt).size())) {
             return;
@@ -89,6 +92,17 @@ final class BlockedBags {
                 judge(bag, requireNonNullElse(turnedAway.remove(bag), List.of()));
             }
         }
+    }
+
+    /** The devices that a refused stage of a {@code safety} commit owes a put. No lesser put may take its place. */
+    private Stream<String> keptBySafety(Attempt attempt) {
+        Attempt.Stage follows = attempt.follows();
+        Attempt origin = follows == null || !"nok".equals(attempt.reason()) ? null : history.attempt(follows.txn());
+        return follows == null || origin == null || new Sources(history).priority(origin) != Priority.SAFETY
+                ? Stream.empty()
+                : origin.ops().stream()
+                        .filter(op -> op.verb() == RecordedOp.Verb.PUT && op.stage() >= follows.number())
+                        .map(RecordedOp::bag);
     }
 
     static boolean wasRefusedAsTooWide(Attempt attempt, int bags) {

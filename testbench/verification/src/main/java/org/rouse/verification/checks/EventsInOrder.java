@@ -3,6 +3,7 @@ package org.rouse.verification.checks;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -28,14 +29,18 @@ final class EventsInOrder {
 
     private static boolean overtakes(History history, Commit commit, Rule rule) {
         return history.versionsOf(commit.attempt().rule()).stream()
-                        .anyMatch(other -> !other.equals(rule) && other.priority() == rule.priority())
-                && events(history, commit).anyMatch(event -> passesOver(history, event, rule))
-                && commit.attempt().ops().stream()
-                        .filter(op ->
-                                op.verb() != RecordedOp.Verb.GET && op.writes() && history.device(op.bag()) != null)
-                        .anyMatch(op -> rule.lines().stream()
-                                .anyMatch(line ->
-                                        line instanceof Line.Put && op.bag().equals(line.bag())));
+                        .filter(other -> !other.equals(rule) && other.priority() == rule.priority())
+                        .anyMatch(other -> commanded(history, other)
+                                .anyMatch(bag -> commanded(history, rule).anyMatch(bag::equals)))
+                && events(history, commit).anyMatch(event -> passesOver(history, event, rule));
+    }
+
+    /** In any of its courses, since a stop that finds nothing to do outdates a start all the same. */
+    private static Stream<String> commanded(History history, Rule rule) {
+        return rule.courses().stream()
+                .flatMap(List::stream)
+                .flatMap(line -> line instanceof Line.Put put ? Stream.of(put.bag()) : Stream.empty())
+                .filter(bag -> history.device(bag) != null);
     }
 
     /** Whether its device had published an earlier event that fits the rule, and that the rule never took. */

@@ -47,8 +47,8 @@ final class HeldTogether {
     private static final Set<DeviceLine.Event> MAY_END_A_HOLD =
             Set.of(DeviceLine.Event.LAPSE, DeviceLine.Event.RELEASE, DeviceLine.Event.HOLD, DeviceLine.Event.DROP);
 
-    /** A hold that ran its time, and the start that this implies. */
-    private record Ran(CommittedPart part, DeviceLine lapse, long startUs, long marginUs) {}
+    /** A hold that ran its time, the start that this implies, and by how much a slow link may have put that off. */
+    private record Ran(CommittedPart part, DeviceLine lapse, long startUs, long marginUs, long delayUs) {}
 
     private final History history;
     private final Findings findings;
@@ -122,14 +122,20 @@ final class HeldTogether {
                 judgePowerCut(stage, part, hold);
                 DeviceLine lapse = lapseOf(part.device(), hold);
                 if (lapse != null) {
-                    ran.add(new Ran(part, lapse, lapse.atUs() - lastsUs(part, hold), marginUs(part, hold)));
+                    ran.add(new Ran(
+                            part,
+                            lapse,
+                            lapse.atUs() - lastsUs(part, hold),
+                            marginUs(part, hold),
+                            delayUs(part, hold)));
                 }
             }
         }
         ran.sort(Comparator.comparingLong(Ran::startUs));
         for (Ran each : ran) {
             Ran first = ran.get(0);
-            if (each.startUs > Math.min(first.startUs, stage.latestUs()) + Math.max(each.marginUs, first.marginUs)) {
+            if (each.startUs - each.delayUs
+                    > Math.min(first.startUs, stage.latestUs()) + Math.max(each.marginUs, first.marginUs)) {
                 findings.add(
                         each.lapse.device() + " ended a hold later than its stage's start allows",
                         stage.commit().attempt(),
@@ -142,6 +148,15 @@ final class HeldTogether {
                         each.lapse);
             }
         }
+    }
+
+    /** The margin is promised only while no round trip takes over a second. A slow gateway's link can add what it took beyond that. */
+    private long delayUs(CommittedPart part, DeviceLine hold) {
+        long decidedUs = part.commit().decidedUs();
+        long tookUs = hold.atUs() - decidedUs;
+        return tookUs > MARGIN_US && history.outages().ofSlowGateways().touches(decidedUs, hold.atUs())
+                ? Math.min(tookUs - MARGIN_US, MARGIN_US)
+                : 0;
     }
 
     /** An output keeps its position without power, so a hold whose device is off at its end outlasts the others. */

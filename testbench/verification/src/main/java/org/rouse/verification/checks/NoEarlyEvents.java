@@ -151,6 +151,7 @@ final class NoEarlyEvents {
     private boolean isSurelyEarly(Matches matches, DeviceLine event, long fromUs) {
         long shownUs = room.shownUs(event);
         return event.atUs() >= 0
+                && matches.couldServe(event)
                 && shownUs != Spans.FOREVER_US
                 && history.outages().ofShards().firstGapUs(shownUs, RuleWatch.HEARD_WITHIN_US)
                                 + RuleWatch.HEARD_WITHIN_US

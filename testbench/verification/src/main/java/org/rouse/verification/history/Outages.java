@@ -81,6 +81,13 @@ public final class Outages {
         return sites.anywhere();
     }
 
+    /** When some gateway served badly. */
+    public Spans ofSlowGateways() {
+        return scenario.site().gateways().stream()
+                .map(gateway -> struck(FaultLine.Target.GATEWAY, gateway.name(), "slow"))
+                .reduce(Spans.NONE, Spans::union);
+    }
+
     /** When any fault was in force on a node of this kind, or had only just ended. */
     public Spans disturbing(FaultLine.Target target) {
         return new Spans(faults.entrySet().stream()

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
+import org.rouse.rules.Proofs;
 
 /**
  * A stage of a commit that has a timed hold, and the parts that have carried it out.
@@ -34,6 +35,13 @@ public record TimedStage(
         int last = holds.stream().mapToInt(RecordedOp::writtenStage).max().orElseThrow();
         for (int number = 0; number <= last; number++) {
             int stage = number;
+            if (stage == Proofs.WAY_OUT) {
+                // A way out begins when the proof's time is up, however far the stages before that have got.
+                earliestUs = commit.course().failures().stream()
+                        .mapToLong(Attempt::begunUs)
+                        .min()
+                        .orElse(earliestUs);
+            }
             List<Commit> deciders = Stream.concat(Stream.of(commit), commit.followUps().stream())
                     .filter(each -> stageOf(each.attempt()) == stage)
                     .toList();

@@ -84,7 +84,14 @@ public final class Matches {
                         : real.computeIfAbsent(source, room::real));
     }
 
-    /** The same by the steps' own times. A commit that a fault kept from its bag's shard for long then blurs no earlier one. */
+    /** Whether the lines could be met with this event at all. An {@code if} on its own values may rule it out. */
+    public boolean couldServe(DeviceLine waiting) {
+        return !timeline(waiting, source -> List.of(Step.first(null)))
+                .possible()
+                .isEmpty();
+    }
+
+    /** As {@link #realWithout}, by the steps' own times. A commit that a fault kept from its bag's shard for long then blurs no earlier one. */
     public RoomTimeline unblurredWithout(Collection<String> bags) {
         return timeline(
                 null,

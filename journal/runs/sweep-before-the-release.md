@@ -1,0 +1,46 @@
+# A sweep before the release, and what its seeds showed
+
+At `dcab09951`: 5,000 ordinary seeds from 131000000, 2,500 of `--plant` from each of 113000000 and 413000000, 2,000 of `--rooms` from 313000000,
+and 300 of `--rough` from 311300000. Each seed that failed a check of safety or truth was played with its record, and its rule's timeline printed where need be.
+Those that only overran a limit on the radio are not traced here.
+
+## The system was wrong
+
+| seed | check | cause | fix |
+|---|---|---|---|
+| `--plant` 113000232 | `out-of-service` | The home's branch had its vote, and waited for another building. Nothing judged it again, so it committed 8 ms after the order's answer. | The order stops each branch on the device that has made no promise. The first try missed those that only read it. |
+| `--plant` 113001840 | `fresh-votes` | The leader stood still for 4 s between a decision and the log's next beat. A vote's wait was counted from the beat. | It counts from the decision. |
+| 131002678, 131002313 | `no-false-miss` | A `none` seemed met until its sensor's first reading. | Such a match is settled with no record. Leaving it unsettled was not enough: the next leader recorded it. |
+| `--rooms` 313000268 | `no-false-miss` | After a boot, one point's new reading stood beside another's old one for microseconds. A rule on one bag was always sure. | It may have been missed. The steps of the gap are kept until both points are heard. |
+| 131000131 | `no-silent-miss` | A sensor came back fitting, and another line ended 36 ms later. That was too brief to count, though it may have held all through the gap. | It may have been missed, as for a rule with a timer. |
+| `--rooms` 313000150 | `no-silent-miss` | After an edit, an alternative that fits now is presumed to have done so all along. That swallowed another's late match. | It may have been missed. |
+| `--rooms` 313000174 | `no-silent-miss` | A `safety` rule's event was met for 18 s, and heard only afterwards. It was discarded as early, with no alarm. | It raises `missed`. |
+| `--rooms` 313000525 | `no-silent-miss` | A timer ran into an outage of all coordinators, its sensor was wiped, and another alternative fired. | What came before the takeover may have been missed. |
+| `--rooms` 313001324 | `no-silent-miss` | A match came due in a pause, and its timer began again at the resume. An edit then found no debt to hand on. | The old text records that it may have missed it. |
+| `--rooms` 313000939 | `honest-doubt` | A match was ruled out, and was put in doubt later, when the steps that ruled it out had been forgotten. | No doubt reaches behind the horizon. |
+
+Each has a directed test that fails on the old build: `ReturningSensorTest`, and the newest of `OutOfServiceTest`, `StaleVoteTest`, `FirstJoinTest`, `PausedTimersTest`
+and `EarlyEventsTest`. Seed 131002313 has only itself, in `FailingSeedsTest`.
+
+## The check was wrong
+
+| seed | check | what the manual says | change |
+|---|---|---|---|
+| 131000785, 131001098, 131004128 | `no-early-events` | An event is early if the *other* lines are not met. These failed an `if` that no bag could make true. | Such an event needs no record. |
+| 131004243 | `one-result` | Rules keep the order of events if their texts command one output. The newer event's commit took an `else` with no command. | It goes by the texts. |
+| `--plant` 413002358, 113001287, 113002145 | `held-together` | A way out begins when the proof's time is up. The check waited for the first stage's jammed valve. | The start is no earlier than the `unproven` record. That is stricter wherever the first stage was prompt. |
+| `--plant` 113001346, 113001904 | `held-together` | The margin of a second needs round trips under a second. A slow gateway delivered after 1.03 s, and the holds ended together, 1.003 s late. | While a gateway is slow, the margin grows by what the delivery took beyond a second. |
+| `--plant` 413000027 | `no-bag-blocked` | No lesser put may take the place of a `safety` one that waits after `then`. That stage waited for a client's `safety` hold, with the alarm `waiting`. | A bag counts as held while such a stage is being refused. |
+
+## Still failing
+
+Three seeds overrun a limit, and no record of theirs is false.
+
+## The scripts that reproduced wrong answers in 0.4.1
+
+At `dcab09951`, on real processes, 16 of the 17 pass: `lone-old-disk-serves-a-moved-building`, `rd-passes-a-held-output`, `second-call-raises-no-alarm`,
+`blocked-rule-is-silent`, `stop-is-overtaken-by-an-older-start`, `skipped-hour-loses-a-when-for`, `rule-sees-a-reading-before-its-aggregate`,
+`zigbee-vacancy-is-a-fault`, `mqtt-command-to-nobody-is-not-repeated`, `zigbee-same-command-blocks-a-valve`, `mqtt-unread-settings-pass-for-safe`,
+`modbus-name-lookup-silences-all`, `bacnet-renewed-write-is-dropped`, `suspended-gateway-overruns-a-hold`, `suspended-gateway-trusts-an-old-report` and
+`cell-stays-on-its-backup`. [`wipe-drops-logged-events`](../mended-bugs/radio/wipe-drops-logged-events.md) stops in its set-up as before, since it waits for a
+`safety` put to supersede a press. So nothing has regressed.
