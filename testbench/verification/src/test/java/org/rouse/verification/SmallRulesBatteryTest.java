@@ -7,6 +7,7 @@ import static org.rouse.verification.Story.tuple;
 import java.util.function.DoubleConsumer;
 import org.junit.jupiter.api.Test;
 import org.rouse.record.Energy;
+import org.rouse.record.RecordLine;
 import org.rouse.verification.checks.Check;
 
 /** What the battery table grants to small rules is theirs alone. */
@@ -28,6 +29,18 @@ class SmallRulesBatteryTest {
         threeHundredTimes(this::purge);
         spent(600, 16.2).passes(Check.BATTERY_BOUND);
         spent(1_200, 16.3).breaks(Check.BATTERY_BOUND, FAN);
+    }
+
+    @Test
+    void aRuleThatAnEditAddedHasTheLimitOfItsKind() {
+        String added = "rule added; when; rd a/lab/co2 (\"ppm\", > 1000); do; put a/lab/fan (\"speed\", 1); end\n";
+        story.line(new RecordLine.AddedRules(added));
+        threeHundredTimes(ms -> story.txn(ms)
+                .rule("added")
+                .put(FAN, story.fresh(tuple("speed", 1)))
+                .commit());
+        spent(600, 16.2).passes(Check.BATTERY_BOUND);
+        spent(1_200, 17.1).breaks(Check.BATTERY_BOUND, FAN);
     }
 
     @Test

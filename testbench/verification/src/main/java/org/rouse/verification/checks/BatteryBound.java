@@ -129,9 +129,9 @@ final class BatteryBound {
 
     /** Whether the commit is a firing, or a later stage, of a small rule whose {@code when} is like this. */
     private boolean isOfASmallRule(History history, Commit commit, Predicate<List<Line>> when) {
-        Rule rule = history.rule(rulesByTxn.get(commit.attempt().txn()));
-        return rule != null
-                && when.test(rule.when())
+        List<Rule> versions = history.versionsOf(rulesByTxn.get(commit.attempt().txn()));
+        return !versions.isEmpty()
+                && versions.stream().allMatch(rule -> when.test(rule.when()))
                 && commit.ops().stream()
                                 .map(RecordedOp::bag)
                                 .filter(bag -> history.device(bag) != null)
