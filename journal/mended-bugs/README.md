@@ -532,6 +532,7 @@
 
 ## Radio
 
+- [A slow or lossy link to the radio broke the time limits](radio/bad-link-to-the-radio.md)
 - [A busy channel shut a healthy device out](radio/busy-channel-shuts-device-out.md)
 - [A device was called for ever and never asked](radio/calls-without-a-prepare.md)
 - [A gateway that had returned never got its cell back](radio/cell-stays-on-its-backup.md)

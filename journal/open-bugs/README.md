@@ -3,7 +3,6 @@
 `journal/index` writes this page.
 
 - [A part shows `pending` for over 5 s after its device has acted (open)](applied-shown-late.md)
-- [A slow or lossy link to the radio breaks the time limits](bad-link-to-the-radio.md)
 - [Collisions collapsed a cell](collisions-collapse-a-cell.md)
 - [A gateway that fell behind never caught up](gateway-overload.md)
 - [An attempt blamed the battery for its own failed rounds](peak-faults-hold-a-rule-back.md)

@@ -32,7 +32,7 @@ Lazy timelines, one local binding, parsing by shape and shards within a building
 | sweep | failed | |
 |---|---|---|
 | 5,000 ordinary | 2 | 31103949 is mended. 31100567 (`battery-bound`) is untraced. |
-| 2,000 `--plant` | 4 | All are [bad-link-to-the-radio](../open-bugs/bad-link-to-the-radio.md), which is open. |
+| 2,000 `--plant` | 4 | All are [bad-link-to-the-radio](../mended-bugs/radio/bad-link-to-the-radio.md), which was open then. |
 | 2,000 `--rooms` | 2 | A silent miss and a false one. Both are mended. |
 | 300 `--rough` | 1 | 311030089 (`slow-recovery`) is untraced. |
 

@@ -26,8 +26,12 @@ final class StageStarts {
     private static final int MOST_TRIES = 8;
 
     private static final int FRAMES_KEPT = 8;
+    /** Frames that come faster than this share an entry, or a gateway that hears them late would never name one that is kept. */
+    private static final long RUN_US = 125 * MS;
+
     private static final long UNBOUNDED = Long.MIN_VALUE / 2;
 
+    /** A frame, which also stands for those until the next: they were sealed no earlier. */
     private record Sealed(long count, long atUs) {}
 
     private record Bounds(long earliestUs, long latestUs, int tries) {
@@ -49,6 +53,7 @@ final class StageStarts {
     private final Memory memory;
     private final ArrayDeque<Sealed> frames = new ArrayDeque<>(0);
     private final Map<Long, Bounds> boundsByNumber = new HashMap<>(0);
+    private long newestCount;
 
     StageStarts(Board board, Memory memory) {
         this.board = board;
@@ -56,7 +61,12 @@ final class StageStarts {
     }
 
     void sealed(long count) {
+        newestCount = count;
         if (frames.size() == FRAMES_KEPT) {
+            if (board.uptimeUs() - frames.getLast().atUs < RUN_US
+                    && board.uptimeUs() - frames.getFirst().atUs < FRAMES_KEPT * RUN_US) {
+                return;
+            }
             frames.removeFirst();
         }
         frames.add(new Sealed(count, board.uptimeUs()));
@@ -85,11 +95,13 @@ final class StageStarts {
 
     private Bounds boundsFrom(Downlink.StageAge age) {
         long latestUs = board.uptimeUs() - age.ms() * MS;
-        return frames.stream()
-                .filter(frame -> frame.count == age.heardCount())
-                .map(frame -> new Bounds(frame.atUs + (age.heardAgoMs() - age.ms()) * MS, latestUs, 1))
-                .findAny()
-                .orElseGet(() -> new Bounds(UNBOUNDED, latestUs, 0));
+        Sealed named = null;
+        for (Sealed frame : frames) {
+            named = frame.count <= age.heardCount() && age.heardCount() <= newestCount ? frame : named;
+        }
+        return named == null
+                ? new Bounds(UNBOUNDED, latestUs, 0)
+                : new Bounds(named.atUs + (age.heardAgoMs() - age.ms()) * MS, latestUs, 1);
     }
 
     private Start start(Downlink.StageAge age, Bounds bounds, long atUs) {

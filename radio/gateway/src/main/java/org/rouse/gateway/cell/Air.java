@@ -3,6 +3,7 @@ package org.rouse.gateway.cell;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rouse.platform.Loop;
 import org.rouse.wire.Brief;
 import org.rouse.wire.DeviceLife;
@@ -11,10 +12,15 @@ import org.rouse.wire.GatewayLink;
 import org.rouse.wire.GatewayRadio;
 import org.rouse.wire.WakeAddress;
 
-/** A cell's two channels, as a policy uses them. Each frame and call is reported exactly once. */
+/**
+ * A cell's two channels, as a policy uses them. Each frame and call is reported exactly once. While the link to the radio is slow or
+ * lossy, that is done when it should be over, since devices listen for less time than the radio's own report may take.
+ */
 public final class Air {
     private static final double USE_MEMORY_US = 5_000_000;
     static final long REPORT_LOST_AFTER_US = 400_000;
+    /** A radio behind a socket drops the frames that come later than this. */
+    private static final long SLOWEST_LINK_US = 1_000_000;
 
     /** A radio that backs off may give a frame up after a few busy checks, which is no reason to lose it. */
     private static final int TRIES_FOR_THE_CHANNEL = 3;
@@ -63,7 +69,7 @@ public final class Air {
         ofFrames = new RadioWatch(loop, () -> onStandby);
         ofCalls = new RadioWatch(loop, () -> onStandby);
         strain = new ProcessorPressure(loop);
-        delays = new OwnDelays(loop, radio, strain);
+        delays = new OwnDelays(loop, radio, strain, timing.link());
         agedUs = loop.nowUs();
     }
 
@@ -78,7 +84,7 @@ public final class Air {
 
     /** Whether it is so far behind, or so often frozen, that devices are asleep again when it learns that their call has ended. */
     public boolean learnsOfCallsTooLate() {
-        return lateCallReports == LATE_IN_A_ROW;
+        return lateCallReports == LATE_IN_A_ROW && !foresees();
     }
 
     /** What the gateway's lack of time asks of this device: see {@link ProcessorPressure#spacingUs}. */
@@ -117,7 +123,26 @@ public final class Air {
                 hardwareIds,
                 frame.hops(),
                 TRIES_FOR_THE_CHANNEL,
-                sent);
+                foresees() ? foreseeFrame(frame.sizeBytes(), sent) : sent);
+    }
+
+    private boolean foresees() {
+        return timing.link().isBad(loop.nowUs());
+    }
+
+    /** Gives what is to hear the radio's report, which then only corrects the length of the queue. */
+    private Sent foreseeFrame(int payloadBytes, Sent sent) {
+        long handedUs = loop.nowUs();
+        long hopUs = timing.hopUs(payloadBytes);
+        loop.after(hopUs + timing.queueUs(), () -> {
+            timing.frameReported(0);
+            sent.sent(true);
+        });
+        return left -> {
+            if (left) {
+                timing.frameWaited(Math.max(0, loop.nowUs() - handedUs - hopUs - timing.lateUs()));
+            }
+        };
     }
 
     private int markFor(OutgoingFrame frame, Peer peer) {
@@ -130,7 +155,7 @@ public final class Air {
     private void hand(Frame frame, List<Long> hardwareIds, int hops, int tries, Sent sent) {
         long handedUs = loop.nowUs();
         boolean alone = frames.waiting.isEmpty() && handedUs >= ownUntilUs;
-        long ticket = frames.await((left, radioUs) -> {
+        long ticket = frames.await(timing.hopUs(frame.payloadBytes()), (left, radioUs) -> {
             long tookUs = loop.nowUs() - handedUs;
             ownUntilUs = loop.nowUs() + (hops - 1) * timing.hopUs(frame.payloadBytes());
             timing.frameReported(tookUs - radioUs);
@@ -151,14 +176,20 @@ public final class Air {
 
     public void wake(List<WakeAddress> addresses, Sent sent) {
         boolean alone = calls.waiting.isEmpty() && addresses.size() == 1;
-        long ticket = calls.await((left, radioUs) -> {
+        boolean foreseen = foresees();
+        if (foreseen) {
+            loop.after(timing.callUs() + (addresses.size() - 1) * RadioTiming.ADDRESS_US, () -> sent.sent(true));
+        }
+        long ticket = calls.await(timing.callUs(), (left, radioUs) -> {
             if (left && alone) {
                 timing.callTook(radioUs);
             }
             if (!left) {
                 ofCalls.failed(() -> wake(addresses, any -> {}));
             }
-            sent.sent(left);
+            if (!foreseen) {
+                sent.sent(left);
+            }
         });
         newestCall = ticket;
         calledUs = loop.nowUs();
@@ -214,20 +245,26 @@ public final class Air {
         void reported(boolean left, long radioUs);
     }
 
-    private record Waiting(long ticket, long sinceUs, Reported then) {}
+    private record Waiting(long ticket, long sinceUs, long usualUs, Reported then) {}
 
     /** What one channel has yet to report. */
     private final class Tickets {
         final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
         private boolean watching;
+        /** One that was given up. Its report may yet come, over a link that is so slow. */
+        private @Nullable Waiting overdue;
 
-        long await(Reported then) {
-            waiting.add(new Waiting(++tickets, loop.nowUs(), then));
+        long await(long usualUs, Reported then) {
+            waiting.add(new Waiting(++tickets, loop.nowUs(), usualUs, then));
             watch();
             return tickets;
         }
 
         void report(long ticket, boolean left, long tookUs) {
+            if (overdue != null && overdue.ticket() == ticket) {
+                timing.link().answered(loop.nowUs() - overdue.sinceUs() - tookUs, loop.nowUs());
+                overdue = null;
+            }
             for (Waiting one : waiting) {
                 if (one.ticket() == ticket) {
                     waiting.remove(one);
@@ -247,8 +284,13 @@ public final class Air {
 
         private void giveUp() {
             while (!waiting.isEmpty() && loop.nowUs() - waiting.element().sinceUs() >= REPORT_LOST_AFTER_US) {
-                delays.exchanged(REPORT_LOST_AFTER_US);
-                waiting.remove().then().reported(false, REPORT_LOST_AFTER_US);
+                Waiting one = waiting.remove();
+                boolean lost = delays.gaveUp(one.sinceUs());
+                if (lost && (overdue == null || loop.nowUs() - overdue.sinceUs() > SLOWEST_LINK_US)) {
+                    overdue = one;
+                }
+                // The wait for a lost report is no queue on the channel.
+                one.then().reported(false, lost ? one.usualUs() : REPORT_LOST_AFTER_US);
             }
             watching = false;
             watch();

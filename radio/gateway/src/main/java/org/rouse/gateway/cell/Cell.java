@@ -254,6 +254,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
     @Override
     public void received(Frame frame, int hops) {
         air.strain().lookAtTheTurn();
+        air.timing().link().heard(loop.nowUs());
         Peer peer = byHardwareId.get(frame.source());
         double delivery = peer == null ? 1 : peer.path().delivery();
         // Each frame that arrives stands for some that were lost, about halfway.

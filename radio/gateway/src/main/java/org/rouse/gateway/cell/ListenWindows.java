@@ -64,6 +64,7 @@ public final class ListenWindows {
 
     private long windowUs;
     private long learntUs;
+    private long learntLinkUs;
     /** Its attention ends between these two times, which an answer makes one. */
     private long surelyUntilUs = Long.MIN_VALUE / 2;
 
@@ -223,7 +224,17 @@ public final class ListenWindows {
     }
 
     private long earlyUs() {
-        return EARLY_US + (path.hops() - 1) * EARLY_A_HOP_US + Math.max(doubtUs, path.queuesUs());
+        return EARLY_US + (path.hops() - 1) * EARLY_A_HOP_US + Math.max(doubtUs, path.queuesUs()) + linkUs();
+    }
+
+    /** A slow link delays the report of a window and the frames for it, in unknown shares. */
+    private long linkUs() {
+        return Math.max(learntLinkUs, path.linkUs());
+    }
+
+    /** The share of the tries for a window that a slow link leaves inside it. */
+    public double shareInTime(long nowUs) {
+        return (double) listensUs(nowUs) / (double) (listensUs(nowUs) + linkUs());
     }
 
     /** The two clocks part from the moment of the device's last word, whichever window that named. */
@@ -250,6 +261,7 @@ public final class ListenWindows {
         doubtUs = !agrees ? LONGEST_QUEUE_US : isPrompt ? doubtUs / DOUBT_SHRINKS_BY : doubtUs;
         known = true;
         learntUs = saidUs;
+        learntLinkUs = path.linkUs();
         pace.extended(Math.max(0, saidUs + attentiveMs * US_A_MS - Math.max(saidUs, surelyUntilUs)), saidUs);
         attendPeriodMs = toldPeriodMs;
         attentiveUntilUs = saidUs + attentiveMs * US_A_MS;

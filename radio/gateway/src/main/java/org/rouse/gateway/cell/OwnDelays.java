@@ -20,6 +20,7 @@ final class OwnDelays {
     private final Loop loop;
     private final GatewayRadio radio;
     private final ProcessorPressure pressure;
+    private final LinkToRadio link;
     private final Waits stalls = new Waits(this::stalled);
     private final Waits radioWaits = new Waits(lateUs -> pingIfIdleFor(0));
     private long pingedUs = Long.MIN_VALUE / 2;
@@ -38,6 +39,7 @@ final class OwnDelays {
         private final LongConsumer probe;
         private long squareMs;
         private long endedUs = Long.MIN_VALUE / 2;
+        private long longEndedUs = Long.MIN_VALUE / 2;
         private long watchUntilUs = Long.MIN_VALUE;
         private Loop.Timer nextProbe = () -> {};
 
@@ -46,13 +48,15 @@ final class OwnDelays {
             this.probe = probe;
         }
 
-        /** Time that two waits shared counts once. */
+        /** Time that two waits shared counts once, but the brief waits that pass a long one hide none of it. */
         void ended(long waitedUs) {
             long nowUs = loop.nowUs();
             long countedUs = Math.max(0, Math.min(waitedUs, LONGEST_COUNTED_US));
-            squareMs += countedUs / 1_000 * (Math.min(countedUs, nowUs - endedUs) / 1_000);
+            long sharedUntilUs = countedUs >= LONG_US ? longEndedUs : endedUs;
+            squareMs += countedUs / 1_000 * (Math.min(countedUs, nowUs - sharedUntilUs) / 1_000);
             endedUs = nowUs;
             if (countedUs >= LONG_US) {
+                longEndedUs = nowUs;
                 watchUntilUs = Math.max(watchUntilUs, nowUs + Math.min(WATCHED_TIMES * countedUs, LONGEST_WATCH_US));
             }
             // A gateway that is behind has no time to spare, and its round trips show that.
@@ -63,7 +67,8 @@ final class OwnDelays {
         }
     }
 
-    OwnDelays(Loop loop, GatewayRadio radio, ProcessorPressure pressure) {
+    OwnDelays(Loop loop, GatewayRadio radio, ProcessorPressure pressure, LinkToRadio link) {
+        this.link = link;
         this.loop = loop;
         this.radio = radio;
         this.pressure = pressure;
@@ -81,7 +86,19 @@ final class OwnDelays {
 
     /** An exchange has ended, having spent so long outside the radio. */
     void exchanged(long waitedUs) {
+        // What waits for a gateway that is behind says nothing of the link.
+        link.answered(pressure.lagUs() == 0 ? waitedUs : 0, loop.nowUs());
         radioWaits.ended(waitedUs);
+    }
+
+    /** An exchange that began then has had no answer. True if the link is to blame, and false if the gateway was frozen or behind. */
+    boolean gaveUp(long sinceUs) {
+        boolean lost = pressure.lagUs() == 0 && loop.nowUs() - sinceUs < Air.REPORT_LOST_AFTER_US + Waits.LONG_US;
+        if (lost) {
+            link.lost(loop.nowUs());
+        }
+        radioWaits.ended(Air.REPORT_LOST_AFTER_US);
+        return lost;
     }
 
     private void stalled(long lateUs) {
@@ -103,7 +120,11 @@ final class OwnDelays {
         if (patience != null) {
             patience.cancel();
             patience = null;
-            exchanged(Math.min(loop.nowUs() - pingedUs, Air.REPORT_LOST_AFTER_US));
+            if (loop.nowUs() - pingedUs < Air.REPORT_LOST_AFTER_US) {
+                exchanged(loop.nowUs() - pingedUs);
+            } else {
+                gaveUp(pingedUs);
+            }
         }
     }
 }

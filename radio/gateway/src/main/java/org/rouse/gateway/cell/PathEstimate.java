@@ -77,6 +77,11 @@ public final class PathEstimate {
         return hops() * timing.queueUs();
     }
 
+    /** What a slow link to the radio adds to a frame and its answer together. */
+    public long linkUs() {
+        return timing.link().delayUs();
+    }
+
     /** How many of its frames in a row were lost before the one just heard. */
     public long lostBeforeNewest() {
         return lostBeforeNewest;

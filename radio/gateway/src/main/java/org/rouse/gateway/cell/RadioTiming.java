@@ -38,6 +38,7 @@ public final class RadioTiming {
     private static final double JAMMED_AT_ONE_IN = 4;
     private static final int ARRIVALS_KEPT = 32;
 
+    private final LinkToRadio link = new LinkToRadio();
     private final HopLoss recentLoss = new HopLoss(300);
     private final long[] tookUs = new long[FRAMES_KEPT];
     private int frames;
@@ -52,6 +53,10 @@ public final class RadioTiming {
     private long lateUs;
     private long queueUs;
     private long callUs = USUAL_CALL_US;
+
+    public LinkToRadio link() {
+        return link;
+    }
 
     /** How long a frame takes the data channel for each hop. */
     public long hopUs(int payloadBytes) {

@@ -72,9 +72,6 @@ final class AnswerRequester {
     /** Where a call would draw nothing, a device is asked once it is this likely to be listening, whatever the knob. */
     private static final double MUST_ASK_IF = 0.35;
 
-    /** In a window that was aimed at from an old report, over a channel with a queue. */
-    static final double HITS_WINDOW = 0.5;
-
     private final Contact contact;
     private final Peer peer;
     private final MissingAnswer missingAnswer = new MissingAnswer();
@@ -389,7 +386,7 @@ final class AnswerRequester {
         if (isMetInWindows(handedUs)) {
             // Most tries of a search find no window, and say nothing.
             boolean aimed = peer.listenWindows().attentiveForUs(handedUs) > 0;
-            reached += aimed ? missingAnswer.reachSleeper(contact.delivery() * HITS_WINDOW) : 0;
+            reached += aimed ? missingAnswer.reachSleeper(contact.delivery() * contact.hitsWindow(handedUs)) : 0;
             boolean sweeps =
                     !peer.listenWindows().isPhaseKnown() && !peer.retryBackoff().isSilent();
             boolean presses = rank != Rank.SPARE && (sweeps || isOnlyChance(handedUs));
@@ -482,10 +479,11 @@ final class AnswerRequester {
         long comesUs = channel.isReserved()
                 ? speaksUs + copies * channel.slotUs(contact.hops(), 0)
                 : Math.max(channel.clearUs(), aloneUs);
-        long dueUs = comesUs + marginUs() + channel.lagUs();
+        long dueUs = comesUs + marginUs() + channel.lagUs() + peer.path().linkUs();
         double worse = peer.path().worstDelivery() / contact.delivery();
         boolean counts = fair && !channel.isCongested(atUs);
-        missingAnswer.answers(comes, dueUs, counts ? comes * worse * worse * worse : 0);
+        double passesLink = channel.timing().link().delivery(atUs);
+        missingAnswer.answers(comes, dueUs, counts ? comes * worse * worse * worse * passesLink : 0);
         missingAnswer.listens(share - comes, speaksUs, Math.max(speaksUs, atUs + listensUs - MARGIN_US));
     }
 

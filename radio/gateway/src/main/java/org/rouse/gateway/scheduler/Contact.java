@@ -23,6 +23,7 @@ final class Contact {
     static final long MARGIN_US = 8_000;
 
     private static final double RESERVED_DELIVERY = 0.5;
+    private static final double HITS_WINDOW = 0.5;
 
     final Peer peer;
     final Channel channel;
@@ -110,6 +111,11 @@ final class Contact {
     /** The chance that it hears a frame. Its own are lost to collisions far more often than one for which the channel is reserved. */
     double toldDelivery() {
         return channel.isReserved() ? Math.max(RESERVED_DELIVERY, delivery()) : delivery();
+    }
+
+    /** The chance that a frame finds it listening, in a window that was aimed at from an old report, over a channel with a queue. */
+    double hitsWindow(long nowUs) {
+        return HITS_WINDOW * peer.listenWindows().shareInTime(nowUs);
     }
 
     long leadUs() {
@@ -244,7 +250,9 @@ final class Contact {
         } else if (waitsUs > 0) {
             boolean naps = offers && sampledUs != NEVER && !(awaitsOutcome() && listensFromUs <= nowUs);
             long fromUs = naps ? Math.max(nowUs, sampledUs + brief().meetMs() * 1_000L) : nowUs;
-            listens(fromUs, Math.max(fromUs, nowUs - leadUs()) + waitsUs - Math.min(MARGIN_US, waitsUs / 4));
+            long untilUs = Math.max(fromUs, nowUs - leadUs()) + waitsUs - Math.min(MARGIN_US, waitsUs / 4);
+            long linkUs = peer.path().linkUs();
+            listens(fromUs - linkUs, untilUs - linkUs);
         }
         outcomeSender.heard(items, offers && sampledUs != NEVER, nowUs);
         answerRequester.heard(items, nowUs);

@@ -316,7 +316,7 @@ final class OutcomeSender {
         boolean pressed = owed.isPressed() && missed > 0 && nowUs - owed.firstToldUs < PRESSED_FOR_US;
         missed = pressed ? PRESSED_MISS : missed * (1 - delivery);
         contact.receipt.told(delivery);
-        sleeps *= peer.hearsCalls() ? 1 : 1 - delivery * AnswerRequester.HITS_WINDOW;
+        sleeps *= peer.hearsCalls() ? 1 : 1 - delivery * contact.hitsWindow(nowUs);
         toldUs = ownFrame || toldUs == LONG_AGO || isWanted()
                 ? nowUs + contact.channel.timing().hopUs(0)
                 : toldUs;

@@ -181,6 +181,7 @@ final class OwedOutcomes {
         Told told = part == null ? null : told(part);
         long crossingUs = 2 * (contact.leadUs() + peer.path().queuesUs())
                 + contact.channel.timing().hopUs(0)
+                + peer.path().linkUs()
                 + Contact.MARGIN_US;
         if (told == null || (told.blind && (told.firstUs == NEVER || nowUs < told.firstUs + crossingUs))) {
             return false;

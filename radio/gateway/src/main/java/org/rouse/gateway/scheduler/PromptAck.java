@@ -34,6 +34,9 @@ final class PromptAck {
     /** Counted from the commit's first copy. */
     static long overdueAfterUs(Contact contact) {
         PathEstimate path = contact.peer.path();
-        return OVERDUE_AFTER_CROSSINGS * path.crossingUs() + 2 * path.queuesUs() + contact.channel.lagUs();
+        return OVERDUE_AFTER_CROSSINGS * path.crossingUs()
+                + 2 * path.queuesUs()
+                + path.linkUs()
+                + contact.channel.lagUs();
     }
 }
