@@ -10,6 +10,7 @@ Those that only overran a limit on the radio are not traced here.
 |---|---|---|---|
 | `--plant` 113000232 | `out-of-service` | The home's branch had its vote, and waited for another building. Nothing judged it again, so it committed 8 ms after the order's answer. | The order stops each branch on the device that has made no promise. The first try missed those that only read it. |
 | `--plant` 113001840 | `fresh-votes` | The leader stood still for 4 s between a decision and the log's next beat. A vote's wait was counted from the beat. | It counts from the decision. |
+| `--plant` 113000496 | `true-absence` | A gateway that woke from a pause read the pongs that it had overheard for its backup, and took the sleeper's phase from them. Half a minute later it sought the healthy device in vain, and `if able` left it out. | Such pongs are dropped, as samples were. Of 24 lengths of pause, 22 failed before, and none now. |
 | 131002678, 131002313 | `no-false-miss` | A `none` seemed met until its sensor's first reading. | Such a match is settled with no record. Leaving it unsettled was not enough: the next leader recorded it. |
 | `--rooms` 313000268 | `no-false-miss` | After a boot, one point's new reading stood beside another's old one for microseconds. A rule on one bag was always sure. | It may have been missed. The steps of the gap are kept until both points are heard. |
 | 131000131 | `no-silent-miss` | A sensor came back fitting, and another line ended 36 ms later. That was too brief to count, though it may have held all through the gap. | It may have been missed, as for a rule with a timer. |
@@ -19,7 +20,7 @@ Those that only overran a limit on the radio are not traced here.
 | `--rooms` 313001324 | `no-silent-miss` | A match came due in a pause, and its timer began again at the resume. An edit then found no debt to hand on. | The old text records that it may have missed it. |
 | `--rooms` 313000939 | `honest-doubt` | A match was ruled out, and was put in doubt later, when the steps that ruled it out had been forgotten. | No doubt reaches behind the horizon. |
 
-Each has a directed test that fails on the old build: `ReturningSensorTest`, and the newest of `OutOfServiceTest`, `StaleVoteTest`, `FirstJoinTest`, `PausedTimersTest`
+Each has a directed test that fails on the old build: `ReturningSensorTest`, and the newest of `OutOfServiceTest`, `StaleVoteTest`, `FirstJoinTest`, `PausedTimersTest`, `PlantSeedsTest`
 and `EarlyEventsTest`. Seed 131002313 has only itself, in `FailingSeedsTest`.
 
 ## The check was wrong
@@ -34,7 +35,10 @@ and `EarlyEventsTest`. Seed 131002313 has only itself, in `FailingSeedsTest`.
 
 ## Still failing
 
-Three seeds overrun a limit, and no record of theirs is false.
+Two seeds overrun a limit, and no record of theirs is false.
+
+- 131000042, `no-match-forgotten`: a rule with a deadline of 12 s waited for a hold through two changes of leader. A waiting attempt is not logged, so its first result came after 31.9 s.
+- `--plant` 413001648, `true-absence`: a damper counted as silent for 10.8 s after its jam had ended, where the check allows 10. It is untraced. By reading, paced tries can miss two of its windows.
 
 ## The scripts that reproduced wrong answers in 0.4.1
 

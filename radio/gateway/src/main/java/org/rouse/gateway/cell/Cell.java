@@ -314,8 +314,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
             peer.replyRejoin();
         } else if (incarnation > peer.incarnation) {
             UplinkItems.passOn(peer, incarnation, received.items());
-        } else if (!(stalls.dropsSamples(nowUs)
-                && received.items().stream().anyMatch(Uplink.Sample.class::isInstance))) {
+        } else if (!(stalls.dropsDatedFrames(nowUs) && received.items().stream().anyMatch(GatewayStalls::isDated))) {
             policy.heard(peer, received.items());
             boolean owedMeeting = nowUs < peer.tellsMeetingUs;
             UplinkItems.take(peer, received, nowUs, unread.mayHaveWaitedMs());

@@ -1,5 +1,7 @@
 package org.rouse.gateway.cell;
 
+import org.rouse.wire.Uplink;
+
 /**
  * Notices that the gateway's process has stood still. A sample says how old it was when its frame was made, so those that queued meanwhile
  * would pass for younger than they are. Their frames are taken for lost, and the devices repeat them with their true ages.
@@ -33,8 +35,13 @@ final class GatewayStalls {
         tickedUs = Long.MAX_VALUE;
     }
 
-    boolean dropsSamples(long nowUs) {
+    boolean dropsDatedFrames(long nowUs) {
         return hasJustStalled(nowUs) ? wasSteady() : nowUs < drainedUs;
+    }
+
+    /** A pong says when its device next listens. If that were taken late, a healthy device would be sought in vain and called silent. */
+    static boolean isDated(Uplink item) {
+        return item instanceof Uplink.Sample || item instanceof Uplink.Pong;
     }
 
     private boolean hasJustStalled(long nowUs) {

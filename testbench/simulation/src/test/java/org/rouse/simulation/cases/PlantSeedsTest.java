@@ -37,6 +37,23 @@ class PlantSeedsTest {
         assertThat(played.moves("a/gas")).containsExactly(0L);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {12_000, 12_400, 13_100})
+    void aSleeperIsNotLeftOutForWhatItsPausedGatewayOverheard(int pausedMs) {
+        Played played = new Stage(folder)
+                .withBackup("a/gw2")
+                .withoutWakeReceiver()
+                .wakePeriodS(2)
+                .actuators("a/fan")
+                .fault("at: 10s, do: pause, target: gateway a/gw, for: " + pausedMs + "ms")
+                .request(16_000, "first", 20_000, lines("put a/fan ('v', 1)"))
+                .request(18_000, "again", 20_000, lines("put a/fan ('v', 3)"))
+                .request(50_000, "second", 20_000, lines("put a/fan ('v', 2) if able"))
+                .play(80);
+
+        assertThat(played.result("second").ops()).allMatch(op -> op.leftOut() == null);
+    }
+
     @Test
     void aWayOutTimesItsHoldsThoughTheFirstStageIsStillPending() {
         Played played = new Stage(folder)
