@@ -40,6 +40,12 @@ Two seeds overrun a limit, and no record of theirs is false.
 - 131000042, `no-match-forgotten`: a rule with a deadline of 12 s waited for a hold through two changes of leader. A waiting attempt is not logged, so its first result came after 31.9 s.
 - `--plant` 413001648, `true-absence`: a damper counted as silent for 10.8 s after its jam had ended, where the check allows 10. It is untraced. By reading, paced tries can miss two of its windows.
 
+## A second sweep
+
+`--plant` 413501182 failed `whole-in-the-plant`: a stage's put stayed under a client's hold, while the rest of the stage moved. A follow-up took every hold
+of its priority for its own commit's if its number lay between the commit's and the last stage's. The comment said that such a hold lies beneath the last stage's, which
+is no help if that one has a time. An owed op now lists the parts of its own commit's holds (`held_in`). The test is in `PlantSeedsTest`.
+
 ## The scripts that reproduced wrong answers in 0.4.1
 
 At `dcab09951`, on real processes, 16 of the 17 pass: `lone-old-disk-serves-a-moved-building`, `rd-passes-a-held-output`, `second-call-raises-no-alarm`,

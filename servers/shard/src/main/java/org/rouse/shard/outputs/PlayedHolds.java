@@ -127,19 +127,23 @@ final class PlayedHolds {
         return Lists.any(owed, op -> op == hold);
     }
 
-    /**
-     * Whether a follow-up's own commit made the hold. An owed op has the number of its commit's part in its id, and as its own number
-     * that of the last stage which held its output. Another's hold of the same priority between the two lies beneath that one.
-     */
+    /** Whether a follow-up's own commit made the hold. */
     private static boolean isOfItsCommit(Op hold, Output output, @Nullable Stage follows) {
         return follows != null
                 && Lists.any(
                         output.owed(),
-                        owed -> owed.part().getStage().equals(follows)
-                                && hold.getNumber()
-                                        >= DeviceTupleIds.partNumber(
-                                                owed.op().getEntry().getId())
-                                && hold.getNumber() <= owed.op().getNumber());
+                        owed -> owed.part().getStage().equals(follows) && isOfOneCommit(hold, owed.op()));
+    }
+
+    /**
+     * An owed op has the number of its commit's part in its id, and lists those of the stages that have held its output since. Release 0.4.1
+     * kept only the last of them, as the op's own number, so all that lie between the two have to count.
+     */
+    private static boolean isOfOneCommit(Op hold, Op owed) {
+        long first = DeviceTupleIds.partNumber(owed.getEntry().getId());
+        return owed.getHeldInCount() == 0
+                ? hold.getNumber() >= first && hold.getNumber() <= owed.getNumber()
+                : hold.getNumber() == first || owed.getHeldInList().contains(hold.getNumber());
     }
 
     private static boolean movesHolds(Op op) {

@@ -522,14 +522,19 @@ public final class StagedParts {
     }
 
     /** Gives the output's waiting ops the number of the part in which their commit has made a hold, by which their follow-up will know it. */
-    private static StagedPart after(Op hold, StagedPart part) {
+    private StagedPart after(Op hold, StagedPart part) {
         StagedPart.Builder numbered = part.toBuilder();
         numbered.getOpsBuilderList().stream()
                 .filter(waiting -> waiting.getEntry()
                         .getTuple()
                         .getFields(0)
                         .equals(hold.getEntry().getTuple().getFields(0)))
-                .forEach(waiting -> waiting.setNumber(hold.getNumber()));
+                .forEach(waiting -> {
+                    if (state.factVersion >= 6 && !waiting.getHeldInList().contains(hold.getNumber())) {
+                        waiting.addHeldIn(hold.getNumber());
+                    }
+                    waiting.setNumber(hold.getNumber());
+                });
         return numbered.build();
     }
 

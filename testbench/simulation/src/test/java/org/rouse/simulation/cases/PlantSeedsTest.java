@@ -55,6 +55,25 @@ class PlantSeedsTest {
     }
 
     @Test
+    void aHoldThatCameBetweenTwoStagesStopsAPutUnderTheSecondsTimedHold() {
+        Played played = new Stage(folder)
+                .device("a/flow", "sensor", "0")
+                .actuators("a/fan", "a/damper")
+                .request(
+                        2_000,
+                        "staged",
+                        5_000,
+                        lines("put a/damper ('v', 2); then when rd a/flow ('v', 1) within 30s;"
+                                + " hold a/damper ('v', 0) for 3s; then; put a/damper ('v', 1); put a/fan ('v', 1)"))
+                .request(6_000, "hold", 5_000, lines("hold a/damper ('v', 3) as client:ann"))
+                .sample(10_000, "a/flow", 1, "")
+                .request(30_000, "release", 5_000, lines("release a/damper ('v') as client:ann"))
+                .play(80);
+
+        assertThat(played.lines("a/fan", DeviceLine.Event.ACT)).singleElement().matches(act -> act.atUs() > 30_000_000);
+    }
+
+    @Test
     void aWayOutTimesItsHoldsThoughTheFirstStageIsStillPending() {
         Played played = new Stage(folder)
                 .device("a/s", "sensor", "0")
