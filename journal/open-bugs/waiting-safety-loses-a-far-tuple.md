@@ -28,3 +28,6 @@ With that measure it commits within its 5 s.
 In one run a `safety` request has been made, and its first word is still on its way to the tuple's leader. In the other there is no such request. That leader has heard the same in both,
 and must give the tuple to `comfort` in the second. A new leader is in the same place until the waiter's next look, and so is a building that the transaction has yet to come to.
 No tuple is taken twice, and the `safety` request goes on waiting, or aborts with the line that it could not meet.
+
+A new leader could keep all tuples from lesser work until every waiter had looked again. That would add a round trip to the furthest site to each failover, for all work, so it was not built.
+`AwaitedTupleTest.aDistantSafetyRequestGetsAnAwaitedTupleFromANewLeader` is expected to fail.

@@ -7,9 +7,9 @@ Each case ran once, on a small site with no other load.
 
 | what | outcome |
 |---|---|
-| A wiped or replaced device, and BACnet or Modbus equipment that had restarted, got back a hold that had been released. | [Mended, but for one case](../mended-bugs/holds-and-stages/wiped-device-gets-a-released-hold.md). |
+| A wiped or replaced device, and BACnet or Modbus equipment that had restarted, got back a hold that had been released. | [Mended](../mended-bugs/holds-and-stages/wiped-device-gets-a-released-hold.md). |
 | A proof could not name its sensor by a label, so one rule for imported boxes could have no proof. | Mended. |
-| After an upgrade, `rouse devices` refused the site in force, since a `safety` rule did not say which events it keeps. | Mended. `rouse keys` still refuses such a folder, and says which line to add. |
+| After an upgrade, `rouse devices` refused the site in force, since a `safety` rule did not say which events it keeps. | Mended, and later `rouse keys` too. |
 
 ## What held
 
@@ -29,7 +29,7 @@ Each case ran once, on a small site with no other load.
 ## Rough edges that remain
 
 - A cluster that is all 0.4.1 refuses in its own words, which do not speak of an upgrade: a syntax error, or "there is no such path" for
-  `rouse slow` and `rouse out-of-service`.
-- `if able` after a `where` gets only "expected a line that starts with a word such as rule".
+  `rouse slow` and `rouse out-of-service`. The command line has since come to add a note on the coordinator's release.
+- `if able` after a `where` gets only "expected a line that starts with a word such as rule". It now says that `where` comes last.
 - When a cell's whole radio has just died, `if able` went ahead after 16 s of attempts of 5 s each. A single attempt of 20 s aborted instead.
 - `rouse slow` counted 1 of a rule's 3 firings since a restore, after two failovers. The manual allows that a minute is lost.

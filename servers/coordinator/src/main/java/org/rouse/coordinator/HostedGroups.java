@@ -87,6 +87,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
     private final SplittableRandom random;
     private final Set<String> onDisk;
     private final Map<String, Group> groupsByName = new ConcurrentHashMap<>();
+    private volatile String toldToFoundBy = "";
     private volatile List<Group> groups = List.of();
     private volatile Directory directory = Directory.getDefaultInstance();
     private volatile Set<String> coordinators = Set.of();
@@ -369,6 +370,16 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
     @Override
     public boolean wasToldToFound() {
         return testimony().hasAnOperatorsWord(Directories.CATALOG);
+    }
+
+    @Override
+    public String toldToFoundBy() {
+        return toldToFoundBy;
+    }
+
+    void tellToFound(String by) {
+        toldToFoundBy = by;
+        testimony().noteAnOperatorsWord(Directories.CATALOG);
     }
 
     @Override

@@ -36,7 +36,7 @@ final class OperatorsWord {
     static void allowFounding(HostedGroups node, String by) {
         if (node.directory().getVersion() == 0) {
             LOG.info("{} has the word of {} that no cluster exists", node.self(), by);
-            node.testimony().noteAnOperatorsWord(Directories.CATALOG);
+            node.tellToFound(by);
             node.peers().announce();
         }
     }

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.AuditQuery;
 
 /** The care that is taken over a founding leaves no honest cluster without a leader. */
 class FirstStartTest {
@@ -119,6 +120,11 @@ class FirstStartTest {
 
         site.apply(listed[0], Sites.of(2, ""));
         site.commit(listed[0], "b2", "first");
+        AuditQuery all = AuditQuery.newBuilder().setLimit(10).build();
+        assertThat(site.cluster.await(site.cluster.node(last).audit(all)).getRecordsList())
+                .extracting(record ->
+                        record.getAction().getVerb() + " " + record.getAction().getBy())
+                .containsOnlyOnce("found ann");
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Urgency;
 
@@ -50,6 +51,24 @@ class AwaitedTupleTest {
                     .as("those that commit, with %d us between the shards", oneWayUs)
                     .contains("urgent");
         }
+    }
+
+    @Test
+    @KnownBug(name = "waiting-safety-loses-a-far-tuple", failsWith = "those that commit")
+    void aDistantSafetyRequestGetsAnAwaitedTupleFromANewLeader() {
+        TestCampus campus = new TestCampus();
+        campus.betweenShardsUs = 100_000;
+        campus.submit("urgent", "put a/fan (\"v\", 1); get b/store (1)", Urgency.SAFETY);
+        campus.pass(1_000);
+
+        campus.log("b").electAnother();
+        campus.pass(10);
+        campus.submit("permit", "put b/store (1)", Urgency.NORMAL);
+        campus.submit("rival", "get b/store (1)", Urgency.COMFORT);
+        campus.pass(5_000);
+
+        assertThat(keysCommitted(campus)).as("the permit").contains("permit");
+        assertThat(keysCommitted(campus)).as("those that commit").contains("urgent");
     }
 
     @Test

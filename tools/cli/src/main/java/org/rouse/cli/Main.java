@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.bags.GetCommand;
 import org.rouse.cli.bags.HoldsCommand;
 import org.rouse.cli.bags.LatchesCommand;
@@ -50,6 +51,7 @@ import org.rouse.cli.site.DiscoverCommand;
 import org.rouse.cli.site.ImportCommand;
 import org.rouse.cli.site.KeysCommand;
 import org.rouse.cli.site.OutOfServiceCommand;
+import org.rouse.cli.site.OutdatedCluster;
 import org.rouse.cli.site.PlanCommand;
 import org.rouse.cli.site.RollbackCommand;
 import org.rouse.cli.terminal.Exit;
@@ -68,6 +70,7 @@ import org.rouse.cli.watching.WhyCommand;
 import org.rouse.cli.watching.ZonesCommand;
 import org.rouse.client.NoAnswerException;
 import org.rouse.client.RejectedException;
+import org.rouse.client.RouseClient;
 import org.rouse.messages.Release;
 import org.rouse.rules.Names;
 import org.rouse.site.Mistake;
@@ -242,6 +245,16 @@ public final class Main {
         return Exit.BAD_INPUT;
     }
 
+    private static void noteAnOlderCluster(RejectedException refusal, CommandLine command) {
+        for (Object mixin : command.getMixins().values()) {
+            RouseClient client = mixin instanceof ClusterOptions cluster ? cluster.lastClient() : null;
+            String note = client == null ? null : OutdatedCluster.noteOn(refusal, client);
+            if (note != null) {
+                Terminal.report(command, note);
+            }
+        }
+    }
+
     private static int explain(Exception thrown, CommandLine command) throws Exception {
         Exception failure = thrown instanceof UncheckedIOException unchecked ? unchecked.getCause() : thrown;
         if (failure instanceof Exit exit) {
@@ -261,6 +274,7 @@ public final class Main {
             } else {
                 Terminal.report(command, rejected.getMessage());
             }
+            noteAnOlderCluster(rejected, command);
         } else if (failure instanceof NoSuchFileException missing) {
             Terminal.report(command, "there is no " + missing.getMessage());
         } else if (failure instanceof AccessDeniedException denied) {

@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.network.Credentials;
 import org.rouse.network.NodeCredentials;
 
@@ -85,6 +87,33 @@ class CommandLineTest {
         assertThat(rouse("init", folder, "--site", site, "--coordinators", 6).out())
                 .contains("1 coordinator and 0 gateways");
         assertThat(Credentials.open(folder).adminToken()).isEqualTo(token);
+    }
+
+    @Test
+    void keysAreGivenForASiteThatOnlyAnEarlierReleaseAccepted() throws IOException {
+        Path folder = scratch.resolve("credentials");
+        rouse("init", folder, "--site", site);
+        Files.writeString(
+                site.resolve("points.csv"),
+                "device,point,role,type,initial\nb1/fan,speed,actuator,number,0\nb1/fan,press,event,number,\nb1/fan,smoke,sensor,number,0\n");
+        Files.writeString(site.resolve("rules/a.rules"), """
+                rule reset; priority safety; when; get b1/fan ("press", _); rd b1/fan ("smoke", 0); do; put b1/fan ("speed", 0); end
+                """);
+        assertThat(rouse("check", site).err()).contains("early events");
+
+        assertThat(rouse("keys", "b1/fan", "--site", site, "--credentials", folder)
+                        .code())
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"if able", "under holds", "as smoke", "for 5s"})
+    void checkSaysThatWhereComesLast(String ending) throws IOException {
+        Files.writeString(site.resolve("rules/a.rules"), """
+                rule r; when; rd b1/fan ("speed", 1); do; hold b1/* ("speed", 0) where kind = "fan" %s; end
+                """.formatted(ending));
+
+        assertThat(rouse("check", site).err()).contains("where comes last on its line");
     }
 
     @Test

@@ -60,6 +60,9 @@ final class SyntaxErrorListener {
             "quorum",
             "default");
 
+    /** The first words of what may follow a command's tuple. */
+    private static final List<String> ENDINGS = List.of("if", "under", "as", "for");
+
     private SyntaxErrorListener() {}
 
     static SyntaxException explain(RecognitionException failure) {
@@ -74,6 +77,12 @@ final class SyntaxErrorListener {
         if (failure.getCtx().getParent() instanceof RuleParser.OutputStatementContext
                 && failure.getExpectedTokens().contains(RuleLexer.OPEN)) {
             return InterlockDraft.strayLine(found.getLine());
+        }
+        if (found.getType() == RuleLexer.LABEL && ENDINGS.contains(found.getText())) {
+            return new SyntaxException(
+                    found.getLine(),
+                    shown(found) + " cannot stand here, since where comes last on its line; write it as in:"
+                            + " hold b1/*/damper (\"position\", 0) as smoke if able where kind = \"supply\"");
         }
         String form = form(failure.getCtx(), found);
         if (form != null) {

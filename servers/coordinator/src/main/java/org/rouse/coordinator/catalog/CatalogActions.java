@@ -2,8 +2,12 @@ package org.rouse.coordinator.catalog;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.TokenGrant;
 import org.rouse.coordinator.proto.CatalogRequest;
+import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.Seat;
 import org.rouse.coordinator.proto.StoredSite;
 import org.rouse.messages.ActionLog;
@@ -24,6 +28,18 @@ final class CatalogActions {
 
     static Action of(CatalogRequest request, long wallUs) {
         return described(request, wallUs).toBuilder().setWhy(request.getWhy()).build();
+    }
+
+    /** Null unless an operator has told one of the founders that no cluster exists. */
+    static @Nullable Action ofFounding(Directory founding, CatalogHost host, long wallUs) {
+        Stream<String> told = founding.getCoordinatorsList().stream()
+                .flatMap(seat -> Stream.ofNullable(host.heartbeat(seat.getNode())))
+                .map(Heartbeat::getToldBy);
+        return Stream.concat(Stream.of(host.toldToFoundBy()), told)
+                .filter(by -> !by.isEmpty())
+                .findFirst()
+                .map(by -> ActionLog.action(wallUs, by, "found", "the cluster", ""))
+                .orElse(null);
     }
 
     /** The verb is the request's kind, and the subject is its value, so that no new kind can go unrecorded. */

@@ -28,6 +28,9 @@ public interface CatalogHost {
     /** Where this node's cluster file puts that coordinator. */
     Place listedPlace(String node);
 
+    /** The operator who has told this node that no cluster exists, or empty. */
+    String toldToFoundBy();
+
     /** Never zero. */
     long randomId();
 

@@ -101,7 +101,12 @@ final class CatalogLeader {
             Directory forced = CatalogEpochs.forced(state.directory(), host.directory(), wallUs);
             change(0, logged -> forced, CatalogEpochs.renumbered(state, forced.getSiteVersion(), wallUs), result -> {});
         } else if (state.directory().getVersion() == 0) {
-            change(0, founding -> CatalogEpochs.founded(founding, host, wallUs), null, result -> {});
+            change(new Change(
+                    0,
+                    founding -> CatalogEpochs.founded(founding, host, wallUs),
+                    null,
+                    CatalogActions.ofFounding(state.directory(), host, wallUs),
+                    result -> {}));
         }
         tick();
     }

@@ -105,6 +105,9 @@ public final class NodeHeartbeats {
         /** Whether an operator has said that no cluster exists. */
         boolean wasToldToFound();
 
+        /** That operator, or empty. */
+        String toldToFoundBy();
+
         List<Lead> leads();
 
         List<String> hung();
@@ -361,7 +364,9 @@ public final class NodeHeartbeats {
         describeDisk(own);
         partners.stream().filter(transport::isRelayed).forEach(own::addRelayed);
         if (directory.getVersion() == 0) {
-            own.addAllFounders(directory.getCatalog().getFoundersList()).setToldToFound(node.wasToldToFound());
+            own.addAllFounders(directory.getCatalog().getFoundersList())
+                    .setToldToFound(node.wasToldToFound())
+                    .setToldBy(node.toldToFoundBy());
         }
         own.setWallS(loop.wallUs() / 1_000_000);
         transport.setAllStarved(fitness.areAllStarved(loop.nowUs()));

@@ -49,6 +49,13 @@ public final class ClusterOptions {
             description = "How long to keep asking, beyond a transaction's deadline (${DEFAULT-VALUE}).")
     private int patienceS;
 
+    private volatile @Nullable RouseClient lastClient;
+
+    /** Null unless the command has asked the cluster. */
+    public @Nullable RouseClient lastClient() {
+        return lastClient;
+    }
+
     public Path credentials() {
         return credentials;
     }
@@ -60,7 +67,9 @@ public final class ClusterOptions {
     }
 
     public RouseClient client() throws IOException {
-        return clientWith(token(folder(), true));
+        RouseClient client = clientWith(token(folder(), true));
+        lastClient = client;
+        return client;
     }
 
     /** For a program that runs unattended, which must not stop when somebody's session ends. */

@@ -105,8 +105,9 @@ public final class KeysCommand implements Callable<Integer> {
                 .toList();
     }
 
+    /** The site may be in force since an earlier release, whose rules this one would not accept anew. */
     private static List<Unit> listedIn(Path folder) {
-        return SiteLoader.load(SiteFiles.read(folder)).devices().stream()
+        return SiteLoader.loadStored(SiteFiles.read(folder)).devices().stream()
                 .filter(device -> device.wiring() == null)
                 .map(device -> new Unit(
                         device.name(),

@@ -108,7 +108,10 @@ public final class PlanCommand implements Callable<Integer> {
                 UnvotedOutlook.of(site));
         plan.radio.warnings().forEach(warning -> output.progress("warning: " + warning));
         output.result(plan, () -> text(plan));
-        plan.radio.requirePossible(difference.rules());
+        if (!plan.radio.impossibleRules().isEmpty()
+                || !plan.radio.unreliableRules().isEmpty()) {
+            plan.radio.requirePossible(RadioOutlook.widened(inForce, site, difference.rules(), before.renames()));
+        }
         return Exit.FINE;
     }
 

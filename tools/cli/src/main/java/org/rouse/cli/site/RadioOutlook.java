@@ -3,12 +3,15 @@ package org.rouse.cli.site;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rouse.cli.asking.AllDevices;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.client.RouseClient;
@@ -96,22 +99,56 @@ record RadioOutlook(
                 unreliable);
     }
 
-    /** Refuses a new or changed rule that its cells cannot carry. One whose paths have worsened blocks no other edit. */
-    void requirePossible(SiteDifference.Changes edits) {
+    /** Refuses those of these rules that their cells cannot carry. One whose paths have worsened blocks no other edit. */
+    void requirePossible(Set<String> widened) {
         String refusals = Stream.concat(
-                        edited(impossibleRules, edits)
+                        impossibleRules.stream()
+                                .filter(rule -> widened.contains(rule.name))
                                 .map(rule -> "the rule " + rule.name + " can never commit: " + rule.why),
-                        edited(unreliableRules, edits).map(RadioOutlook::unreliable))
+                        unreliableRules.stream()
+                                .filter(rule -> widened.contains(rule.name))
+                                .map(RadioOutlook::unreliable))
                 .collect(Collectors.joining("\n"));
         if (!refusals.isEmpty()) {
             throw Exit.badInput(refusals);
         }
     }
 
-    private static Stream<Worry> edited(List<Worry> rules, SiteDifference.Changes edits) {
-        return rules.stream()
-                .filter(rule ->
-                        edits.added().contains(rule.name) || edits.changed().contains(rule.name));
+    /**
+     * The new and changed rules that ask more of the radio than any that they take the place of, by a device or by a shorter deadline.
+     *
+     * @param renames the new names of devices, by the old
+     */
+    static Set<String> widened(
+            @Nullable Site before, Site after, SiteDifference.Changes edits, Map<String, String> renames) {
+        Set<String> replaced = new HashSet<>(edits.changed());
+        Set<String> widened = new HashSet<>(replaced);
+        replaced.addAll(edits.removed());
+        widened.addAll(edits.added());
+        List<Demand> earlier = before == null ? List.of() : Demand.of(before, replaced, renames);
+        for (Demand demand : Demand.of(after, widened, Map.of())) {
+            if (earlier.stream().anyMatch(demand::isWithin)) {
+                widened.remove(demand.rule.name());
+            }
+        }
+        return widened;
+    }
+
+    private record Demand(Rule rule, Set<String> devices) {
+        static List<Demand> of(Site site, Set<String> rules, Map<String, String> renames) {
+            return site.rules().stream()
+                    .filter(rule -> rules.contains(rule.name()))
+                    .map(rule -> new Demand(
+                            rule,
+                            site.devicesOf(rule).stream()
+                                    .map(device -> renames.getOrDefault(device.name(), device.name()))
+                                    .collect(Collectors.toSet())))
+                    .toList();
+        }
+
+        boolean isWithin(Demand other) {
+            return rule.deadline().compareTo(other.rule.deadline()) >= 0 && other.devices.containsAll(devices);
+        }
     }
 
     private static String unreliable(Worry rule) {
