@@ -194,3 +194,58 @@ Each had been caught once. Later work then put a second defence in front of its 
 
 **A wrong guess.** The last was first taken for dead code in `QueueTrigger`, on the ground that a rule's home is the building of its first bag, and was deleted. All 684 tests of the shard
 passed, since their fixture places rules so. But `RuleHomes` may place a rule elsewhere, and three simulated cases failed. A surviving bug is no proof that its code is dead.
+
+## The whole set before 0.5.0
+
+All 1,138 entries were run at `c96841010`, in about 45 minutes on eight cores that had other work. Some 300 had been added or rewritten and never run.
+
+| at first | entries |
+|---|---|
+| caught | 1,102 |
+| survived | 28 |
+| did not compile | 2 |
+| not tried, since their tests outlasted five minutes | 6, of which 2 then survived |
+
+Each of those 36 has since been caught, except `overload/passed-request-counts-as-new`. That was deleted: since latches, no request's age decides whether it undoes a
+`safety` command. No survivor showed a fault in the product, and no product code was deleted. Eight entries were added, for the intake and for devices that are out of service.
+
+Of the 14 that survived in 0.4.1, `commits/lost-count-passes-as-whole` had gone with its code, and `radio/window-waits-for-the-channel` was caught as it stood. The other twelve are among the 36.
+
+Both [checks of the shard](two-checks-of-the-shard.md) catch omissions. The comparison of states catches `lifecycle/leaders-copy-forgets-a-field` and
+`lifecycle/leader-keeps-a-fact-to-itself`. The disturbed scenarios catch six more of `lifecycle/`: two with a failover, one with a snapshot and three with a rename.
+
+**Why they survived.** Nearly all had met a second defence.
+
+| bug | why its test passed | what catches it now |
+|---|---|---|
+| `device/speaks-before-flash` | A short lock is written in less time than its vote takes to send. | A long part, and a power cut at its write. |
+| `device/old-rejoin`, `device/any-welcome`, `edits/numbers-by-name`, `edits/counters-by-name` | Protocol 5 refuses a recorded frame before these rules see it. | The old item in a new frame; the numbers themselves. |
+| `recovery/first-epoch-is-one` | The gateway remembers its epochs. | A gateway that remembers nothing. |
+| `recovery/founded-unheard`, `restoring/founders-differ` | The check for unlisted coordinators refuses too. | An operator who has waived that; founders that differ only in `--replicas`. |
+| `recovery/witnesses-by-the-old-directory` | The node waits anyway, for its line. | Whom it says that it waits for. This is weaker than a lost commit. |
+| `sites/put-outruns-its-bag` | The put makes the bag, and the edit adopts it. | A bag with a first tuple, which that loses. |
+| `starts/any-shard-starts-a-stage` | The home carries out a stage that spans buildings. | A timed stage wholly in another building. |
+| `commits/search-keeps-no-bag-still`, `commits/next-attempt-keeps-no-bag-still`, `commits/search-shuts-out-far-writers` | After a second, batches of choices outrun the writers. | Searches that are too short for batches; a writer that needs votes. |
+| `commits/else-lets-go-of-its-choice` | The rival also met the `else` in another bag, or the search's own dead end. | A wider line below the `get`, and the order of the two decisions. |
+| `commits/alternatives-see-commits-out-of-order` | A late feed is put in its place. | A feed that never comes. |
+| `commits/follow-up-is-rationed` | The first command after `budget` always goes. | The staged commit is that first one. |
+| `firing/long-pause` | A silent device is only probed, and that pause is another. | Refusals from another building's device. |
+| `progress/giving-way-is-a-failure`, `shard/one-cause-for-all-other-buildings`, `device/smoke-queues-behind-a-restless-point` | The simulated cases hardly differed with the bug. | A directed test each, in the shard or the device. |
+| `progress/late-lines-are-not-scouted` | The bug spent 0.06 to 0.1 days, under a limit of 0.1. | A limit of 0.03. The product spends 0.016. |
+| `connectors/overdue-hides-health` | Faults have left that branch. | A low battery. |
+| `drives/revision-shuffles-points` | Not traced. | A test of `Nameplate` alone. |
+| `bacnet/override-refuses-every-level`, `recovery/hung-founder-is-waited-for` | The first has a second defence at `safety`. The second was not traced. | Other tests that existed. |
+
+**Three are caught only because the bug was widened.** No test tells their first edit alone from the product, so each now removes every defence of its rule.
+For that, an entry may edit several classes.
+
+- `shard/takes-a-later-equal-event`. `MatchTrigger` cancels a firing whose values have changed. In some 40 arrangements of bags, rivals and moments, `Trigger.withoutTaken` made no difference. It may be dead, but
+  it may still matter where alternatives or names choose another tuple than the oldest, so it stays.
+- `gateway/last-voter-is-forgotten`. The members of a crowd are also called when their commit first comes. It took a loss of 25% to show even both edits, in one crowd of five.
+- `matches/resume-forgets-a-debt`. Three places restore the debt, and the test passed with either of two pairs gone.
+
+Seven bugs are caught by a test's own time limit, as when an answer never comes.
+
+**The runner.** One failing control used to stop the whole run. Now only its own bugs are `NOT TRIED`. Running each control when it was first needed was worse: jobs stood idle behind a long one, so they
+run first again. Leaving out the verification of classes cut a short test from about 2.0 to 1.5 s of processor time. Most of the time goes to a few long tests. One of them was the fixture's fault:
+`TestGateway` kept every probe of a mute device, and an hour of those took over five minutes to play. Its whole class now takes 17 s.

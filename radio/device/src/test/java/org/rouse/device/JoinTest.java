@@ -25,6 +25,7 @@ import org.rouse.wire.CellSecret;
 import org.rouse.wire.DeviceLink;
 import org.rouse.wire.Downlink;
 import org.rouse.wire.Drops;
+import org.rouse.wire.Fragments;
 import org.rouse.wire.Frame;
 import org.rouse.wire.GatewayLink;
 import org.rouse.wire.Uplink;
@@ -60,6 +61,19 @@ class JoinTest {
         rig.heard.clear();
         rig.board.runMs(5000);
         assertThat(rig.all(Sample.class)).as("still unlogged").isNotEmpty();
+    }
+
+    @Test
+    void aWelcomeForAnotherRequestIsIgnoredThoughItsFrameIsNew() {
+        Rig rig = new Rig();
+        rig.board.runMs(2500);
+        long nonce = rig.last(Uplink.Join.class).nonce();
+        rig.tell(new Downlink.Challenge(ME, nonce, 77));
+
+        Fragments.split(new Downlink.Welcome(ME, nonce + 1, 1, 1, List.of(3), FIRST_TUPLES))
+                .forEach(rig::tell);
+
+        assertThat(rig.bag()).isEmpty();
     }
 
     /** The rig fails on a counter that it has seen. */
@@ -154,6 +168,7 @@ class JoinTest {
         rig.join(9, FIRST_TUPLES);
         rig.board.cutPower();
         rig.deliver(rejoin);
+        rig.tell(new Downlink.Rejoin(ME, 1));
         assertThat(rig.ask(prepare(9, 9, put(DAMPER, 1)))).isEqualTo(Answer.OK);
     }
 

@@ -61,6 +61,21 @@ class PowerCutTest {
         }
     }
 
+    /** The part is long, so that its lock takes longer to write than a vote to send. */
+    @Test
+    void noOkIsHeardForALockThatAPowerCutKeptFromFlash() {
+        Value note = Value.of("n".repeat(30));
+        Downlink part = prepare(1, 1, new Op.Put(NOTE, note), new Op.Get(NOTE, note));
+        Rig rig = Rig.joined();
+        rig.board.planCut(0, Cut.BEFORE);
+
+        rig.tell(part);
+
+        assertThat(rig.board.cuts).isOne();
+        assertThat(rig.all(Vote.class)).isEmpty();
+        assertThat(rig.ask(part)).isEqualTo(Answer.OK);
+    }
+
     @ParameterizedTest
     @EnumSource(Cut.class)
     void aJoinCutAtItsWriteEndsWithOneSnapshot(Cut cut) {

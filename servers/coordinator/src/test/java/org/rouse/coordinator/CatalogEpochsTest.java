@@ -155,6 +155,11 @@ class CatalogEpochsTest {
 
         site.start(1, 2, 3);
         site.waitS(30);
+        site.cluster.node(1).allowFounding("ann");
+        site.waitS(30);
+        assertThat(site.cluster.status(1).catalogLeader())
+                .as("though an operator has said that no unlisted coordinator holds one")
+                .isNull();
         site.start(4, 5);
         site.waitS(30);
 

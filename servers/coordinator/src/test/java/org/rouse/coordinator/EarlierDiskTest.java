@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.AskDirectory;
 import org.rouse.messages.proto.GatewayDirectory;
+import org.rouse.messages.proto.ShardReply;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
 import org.rouse.site.Place;
 
@@ -29,7 +30,9 @@ class EarlierDiskTest {
         clinic.operator.waitS(20);
         clinic.moveTo("north,3");
 
-        assertKeepsItsCommit(clinic, earlier, 4);
+        assertThat(assertKeepsItsCommit(clinic, earlier, 4))
+                .as("whom it waits for")
+                .contains("coordinator-5, coordinator-6");
     }
 
     @Test
@@ -166,7 +169,8 @@ class EarlierDiskTest {
     }
 
     /** After a commit and a power cut, the node starts on the earlier disk, at first with only the given company. */
-    private static void assertKeepsItsCommit(MovingBuilding clinic, SimulatedDisk earlier, int node, int... company) {
+    /** Gives the reason for which the node did not serve from its earlier disk. */
+    private static String assertKeepsItsCommit(MovingBuilding clinic, SimulatedDisk earlier, int node, int... company) {
         clinic.operator.commit(1, "b1", "first");
         clinic.operator.kill(clinic.nodes().toArray());
         clinic.cluster.swapDisk(node, earlier);
@@ -174,12 +178,13 @@ class EarlierDiskTest {
         clinic.operator.start(company);
         clinic.operator.waitS(20);
 
-        assertThat(TestOperator.isCommitted(clinic.operator.put(node, "b1", "second")))
-                .isFalse();
+        ShardReply refusal = clinic.operator.put(node, "b1", "second");
+        assertThat(TestOperator.isCommitted(refusal)).isFalse();
         clinic.operator.start(clinic.nodes()
                 .filter(other -> other != node && IntStream.of(company).noneMatch(up -> up == other))
                 .toArray());
         clinic.settle();
         assertThat(clinic.notes()).contains("first");
+        return refusal.getUnavailable();
     }
 }

@@ -1,6 +1,7 @@
 package org.rouse.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Outcome.ABORTED;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 
 import java.util.List;
@@ -53,6 +54,17 @@ class BusyBagsTest {
         keepChanging(campus, "a/store", 20, Urgency.NORMAL, 600);
 
         assertThat(campus.outcomes("r")).containsExactly(COMMITTED);
+    }
+
+    /** It has too few rounds for batches, and two such searches take longer than the deadline. */
+    @Test
+    void aSlowSearchThatWasUndoneCommitsAtItsNextAttempt() {
+        TestCampus campus = asking("a/store", "b/store", 6, "put a/count (2)");
+        campus.betweenShardsUs = 100_000;
+
+        keepChanging(campus, "a/store", 6, Urgency.NORMAL, 10_000);
+
+        assertThat(campus.outcomes("r")).containsExactly(ABORTED, COMMITTED);
     }
 
     @ParameterizedTest

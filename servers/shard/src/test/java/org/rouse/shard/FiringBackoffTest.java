@@ -11,6 +11,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.ShardItem;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Vote;
 
 class FiringBackoffTest {
@@ -69,6 +70,26 @@ class FiringBackoffTest {
         }
         assertThat(campus.decisions).extracting(Decision::getReason).containsOnly(Reason.NOK);
         far.mute.clear();
+        campus.pass(10_000);
+
+        assertThat(campus.outcomes("r")).endsWith(Outcome.COMMITTED);
+    }
+
+    @Test
+    void aRuleThatKeptGivingWayOwesNoBatteryAnythingOnceItsRivalStops() {
+        TestCampus campus = new TestCampus();
+        campus.allowanceUa = 0.05;
+        campus.install("rule r; when; rd a/co2 (\"v\", > 10); do; get a/count (\"n\", ?n); put a/count (\"n\", ?n);"
+                + " put a/lamp (\"v\", ?n); if ?n >= 0; end");
+        campus.pass(500);
+        campus.gateway("a").delayMs = 150;
+        campus.gateway("a").sample("a/co2", 11);
+        for (int turn = 0; turn < 600; turn++) {
+            campus.submit("k" + turn, "get a/count (\"n\", ?n); put a/count (\"n\", ?n + 1)", Urgency.SAFETY);
+            campus.pass(100);
+        }
+        assertThat(campus.outcomes("r")).doesNotContain(Outcome.COMMITTED);
+
         campus.pass(10_000);
 
         assertThat(campus.outcomes("r")).endsWith(Outcome.COMMITTED);

@@ -143,6 +143,24 @@ class UnitsTest {
         assertThat(site.moves("b1/fan")).isEqualTo(moves);
     }
 
+    /** Firmware of the previous protocol has only these numbers to tell a recorded frame by. */
+    @Test
+    void aUnitThatHasGoneToAnotherBuildingGetsNoPartNumberTwice() {
+        EditedCampus site = new EditedCampus(FAN + LAMP, "");
+        for (int speed = 1; speed <= 3; speed++) {
+            site.commit("put b1/fan (\"speed\", " + speed + ")");
+        }
+        site.apply(LAMP + FAN.replace("b1/", "b2/"), "", Map.of("b2/fan", "b1/fan"));
+        site.pass(30);
+        site.commit("put b1/notes (1); put b2/fan (\"speed\", 99)");
+        site.pass(1);
+
+        assertThat(site.lines(DeviceLine.Event.ACT).map(DeviceLine::number).filter(number -> number > 0))
+                .hasSize(4)
+                .isSorted()
+                .doesNotHaveDuplicates();
+    }
+
     @Test
     void aUnitIsNotServedUntilItsFormerBuildingHasLetItGo() {
         EditedCampus site = new EditedCampus(FAN + LAMP, "");

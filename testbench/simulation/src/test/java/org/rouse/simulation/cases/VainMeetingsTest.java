@@ -32,7 +32,7 @@ class VainMeetingsTest {
         Played played = stage.request(600_000, "auto", 5_000, "get a/mode (0); put a/mode (1); put b/mode (1)")
                 .play(615);
 
-        assertThat(spentDays(played)).isLessThan(0.1);
+        assertThat(spentDays(played)).isLessThan(0.03);
         assertThat(played.moves("a/valve")).containsExactly(1L);
     }
 
@@ -54,7 +54,7 @@ class VainMeetingsTest {
         Played played = stage.request(600_000, "auto", 5_000, "get a/mode (0); put a/mode (1)")
                 .play(615);
 
-        assertThat(spentDays(played)).isLessThan(0.1);
+        assertThat(spentDays(played)).isLessThan(0.03);
         assertThat(played.moves("a/valve")).containsExactly(1L);
     }
 
