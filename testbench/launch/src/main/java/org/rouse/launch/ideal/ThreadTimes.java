@@ -10,14 +10,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The processor time that each thread of some processes has used, from Linux's /proc. */
-record ThreadTimes(Map<Path, Used> byThread) {
+/**
+ * The processor time that each thread of some processes has used, from Linux's /proc.
+ *
+ * @param allNs of the whole processes. It includes threads that have ended, as the compiler's do when they fall idle
+ */
+record ThreadTimes(Map<Path, Used> byThread, long allNs) {
+    static final String ENDED = "ended threads";
+
     /** {@code kind} is the thread's name without its number. */
     record Used(String kind, long ns) {}
 
     static ThreadTimes of(List<Long> pids) throws IOException {
         Map<Path, Used> byThread = new HashMap<>();
+        long allNs = 0;
         for (long pid : pids) {
+            allNs += ProcessHandle.of(pid)
+                    .flatMap(process -> process.info().totalCpuDuration())
+                    .orElseThrow(() -> new IOException("the process " + pid + " has ended"))
+                    .toNanos();
             try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/" + pid + "/task"))) {
                 for (Path thread : threads) {
                     try {
@@ -25,12 +36,12 @@ record ThreadTimes(Map<Path, Used> byThread) {
                         long ns = Long.parseLong(read(thread, "schedstat").split(" ", 2)[0]);
                         byThread.put(thread, new Used(kind, ns));
                     } catch (IOException ended) {
-                        // Its last moments are not counted.
+                        // Its time is in the process's.
                     }
                 }
             }
         }
-        return new ThreadTimes(byThread);
+        return new ThreadTimes(byThread, allNs);
     }
 
     Map<String, Double> coresByKind(ThreadTimes before, double seconds) {
@@ -40,6 +51,8 @@ record ThreadTimes(Map<Path, Used> byThread) {
                     before.byThread.getOrDefault(thread, new Used("", 0)).ns();
             cores.merge(used.kind(), (used.ns() - beforeNs) / 1e9 / seconds, Double::sum);
         });
+        double ofLiving = cores.values().stream().reduce(0.0, Double::sum);
+        cores.put(ENDED, Math.max(0, (allNs - before.allNs) / 1e9 / seconds - ofLiving));
         return cores;
     }
 
