@@ -85,7 +85,7 @@ def _arm(desk):
 
 
 @contextlib.contextmanager
-def _without_power(desk, device):
+def without_power(desk, device):
     desk.annex.kill(desk.annex.apart[device])
     try:
         yield
@@ -111,7 +111,7 @@ def interlock_race(desk):
     with _plant(desk) as first, _plant(desk, PLANTS[1]) as second, ThreadPoolExecutor(2 * RACERS) as pool:
         racers = [pool.submit(race, plant, random.Random(desk.random.random())) for plant in (first, second) * RACERS]
         time.sleep(desk.random.uniform(0, RACE_S))
-        with _without_power(desk, desk.random.choice(PLANT_APART)):
+        with without_power(desk, desk.random.choice(PLANT_APART)):
             time.sleep(desk.random.random())
         for racer in racers:
             racer.result()
@@ -137,7 +137,7 @@ def interlock_refusals(desk):
         plant.expect_refused("release pump", priority="manual", deadline_ms=20_000)
         plant.shut_down()
         plant.carry_out("put valve +; then; hold pump + for 3s")
-        with _without_power(desk, PUMP):
+        with without_power(desk, PUMP):
             time.sleep(3 + STILL_S)
             desk.fail_over()
             plant.expect_refused("put valve -", deadline_ms=4000)
@@ -162,7 +162,7 @@ def interlock_broken(desk):
             return [desk.alarms("interlock"), bool(desk.alarms("exempted"))]
 
         desk.expect_within(BOUND_S, "broken-interlock-is-told", "the alarms", alarms, [[f"{NAME}:{plant.name}"], True])
-        with _without_power(desk, VALVE):
+        with without_power(desk, VALVE):
             desk.fail_over()
             desk.expect("broken-interlock-is-told", "the alarms after a failover", alarms(), [[f"{NAME}:{plant.name}"], True])
             for script in ("put pump 90", "put pump 80", "hold pump 90 for 1s"):
@@ -191,7 +191,7 @@ def interlock_abroad(desk):
         got = [starts(), desk.annex.positions(PUMP)[-1], desk.alarms("withheld")]
         desk.expect("withheld-part-stays-owed", "the count, the pump and the alarms", got, [before + 1, plant.requests[-1]["values"][0], []])
         plant.carry_out("put pump -")
-        with _without_power(desk, "y/skid/pump"), ThreadPoolExecutor(1) as pool, desk.cluster.api(BOUND_S) as api:
+        with without_power(desk, "y/skid/pump"), ThreadPoolExecutor(1) as pool, desk.cluster.api(BOUND_S) as api:
             answer = pool.submit(plant.ask, start, lambda *lines: desk.run(*lines, api=api, deadline_ms=5_000), api)
             time.sleep(STILL_S / 10)
             plant.exempt.append(-desk.record.stamp())
@@ -222,7 +222,7 @@ def interlock_restored(desk):
             plant.carry_out(START)
             backup = desk.must("GET", "/v1/backup")
             plant.carry_out(since)
-            with _without_power(desk, VALVE):
+            with without_power(desk, VALVE):
                 desk.must("PUT", "/v1/backup", backup)
                 for building in desk.cluster.buildings():
                     desk.resume(building)

@@ -5,12 +5,12 @@ import traceback
 
 from drive.node import Stuck
 
-from . import alarms, cluster, doubt, edits, holds, interlocks, plant, rationing, requests, rest
+from . import alarms, cluster, doubt, edits, failing_plant, holds, interlocks, plant, rationing, requests, rest
 
 NEED_VERSION_4 = holds.UNDER_FIRE + alarms.UNDER_FIRE + edits.UNDER_FIRE + interlocks.UNDER_FIRE
 UNDER_FIRE = requests.DRILLS + NEED_VERSION_4
-UNDER_LOAD = sum((each.DRILLS for each in (holds, alarms, edits, interlocks, rest, plant, doubt, rationing, cluster)), ())
-LAST = (cluster.after_the_restore,) + alarms.LAST_DRILLS + interlocks.LAST_DRILLS + cluster.LAST_DRILLS + rationing.LAST_DRILLS
+UNDER_LOAD = sum((each.DRILLS for each in (holds, alarms, edits, interlocks, failing_plant, rest, plant, doubt, rationing, cluster)), ())
+LAST = (cluster.after_the_restore,) + alarms.LAST_DRILLS + interlocks.LAST_DRILLS + failing_plant.LAST_DRILLS + cluster.LAST_DRILLS + rationing.LAST_DRILLS
 
 
 def name_of(drill):
