@@ -34,6 +34,8 @@ final class RoundStops {
     /** The blame stays with what has kept the transaction waiting. */
     static Progress tooLateAfter(Progress obstacle) {
         return stop(Progress.Status.UNREADY, obstacle.getReason(), obstacle.getBag(), obstacle.getDetail()).toBuilder()
+                .addAllLatchedBy(obstacle.getLatchedByList())
+                .setInterlock(obstacle.getInterlock())
                 .setStaysOpen(true)
                 .build();
     }

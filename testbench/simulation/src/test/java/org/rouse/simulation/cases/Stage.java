@@ -18,6 +18,7 @@ import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Explanation;
 import org.rouse.messages.proto.ReadBag;
+import org.rouse.messages.proto.Recall;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.record.RunRecord;
@@ -298,6 +299,13 @@ final class Stage {
     CompletableFuture<Decision> decisionAt(long atMs, String key) {
         return ask(atMs, "a", ShardRequest.newBuilder().setLookUp(key))
                 .thenApply(reply -> reply.getAnswer().getDecision());
+    }
+
+    /** Newest first. */
+    CompletableFuture<List<Decision>> historyAt(long atMs, String name) {
+        Recall.Builder recall = Recall.newBuilder().setName(name).setLimit(100);
+        return ask(atMs, "a", ShardRequest.newBuilder().setRecall(recall))
+                .thenApply(reply -> reply.getDecisions().getDecisionsList());
     }
 
     CompletableFuture<Explanation> whyAt(long atMs, String name) {
