@@ -102,7 +102,8 @@ final class BlockedBags {
                 ? Stream.empty()
                 : origin.ops().stream()
                         .filter(op -> op.verb() == RecordedOp.Verb.PUT && op.stage() >= follows.number())
-                        .map(RecordedOp::bag);
+                        .map(RecordedOp::bag)
+                        .filter(bag -> history.device(bag) != null);
     }
 
     static boolean wasRefusedAsTooWide(Attempt attempt, int bags) {

@@ -154,7 +154,10 @@ final class HeldTogether {
     private long delayUs(CommittedPart part, DeviceLine hold) {
         long decidedUs = part.commit().decidedUs();
         long tookUs = hold.atUs() - decidedUs;
-        return tookUs > MARGIN_US && history.outages().ofSlowGateways().touches(decidedUs, hold.atUs())
+        return tookUs > MARGIN_US
+                        && history.outages()
+                                .ofSlowGateways(part.device().spec().cell())
+                                .touches(decidedUs, hold.atUs())
                 ? Math.min(tookUs - MARGIN_US, MARGIN_US)
                 : 0;
     }

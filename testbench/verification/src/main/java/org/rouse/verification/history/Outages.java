@@ -81,10 +81,12 @@ public final class Outages {
         return sites.anywhere();
     }
 
-    /** When some gateway served badly. */
-    public Spans ofSlowGateways() {
+    /** When the cell's gateway, or its backup, served badly. */
+    public Spans ofSlowGateways(String cell) {
         return scenario.site().gateways().stream()
-                .map(gateway -> struck(FaultLine.Target.GATEWAY, gateway.name(), "slow"))
+                .filter(gateway -> gateway.name().equals(cell))
+                .flatMap(gateway -> Stream.concat(Stream.of(cell), Stream.ofNullable(gateway.backup())))
+                .map(name -> struck(FaultLine.Target.GATEWAY, name, "slow"))
                 .reduce(Spans.NONE, Spans::union);
     }
 
