@@ -206,6 +206,7 @@
 - [`holds --release` stopped halfway](holds-and-stages/holds-release-stops-halfway.md)
 - [interlock-broken-without-a-commit](holds-and-stages/interlock-broken-without-a-commit.md)
 - [A sample that was kept through a power cut undid a safety put](holds-and-stages/kept-sample-undoes-a-safety-put.md)
+- [An attempt blamed a latch that it did not name](holds-and-stages/late-attempt-blames-an-unnamed-latch.md)
 - [A boot that was logged late took a live brief hold off the lists](holds-and-stages/late-boot-unlists-a-hold.md)
 - [A brief hold that was delivered late left the lists while it drove its output](holds-and-stages/late-brief-hold-is-not-listed.md)
 - [Readings that were dated late let an older match undo a `safety` put](holds-and-stages/late-dates-undo-a-safety-put.md)

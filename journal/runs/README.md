@@ -15,7 +15,7 @@
 - [Are the tests that 0.5.0 changed as strict as before?](changed-tests-reviewed.md)
 - [Closing the wrong answers of 0.4.1](closing-the-wrong-answers.md)
 - [What the fixes of wrong answers cost the main job](cost-of-the-right-answers.md)
-- [Benchmarks before 0.4.0](earlier-benchmarks.md)
+- [Benchmarks before 0.5.0](earlier-benchmarks.md)
 - [Runs on separate machines before 0.4.0](earlier-deployments.md)
 - [Measuring the finished whole](final-runs.md)
 - [A health system on separate machines](health-system-at-scale.md)

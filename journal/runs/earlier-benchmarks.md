@@ -1,4 +1,4 @@
-# Benchmarks before 0.4.0
+# Benchmarks before 0.5.0
 
 These figures are from earlier releases, and from commits on the way to 0.4.0. [Benchmarks](../../docs/reference/benchmarks.md) has the current ones and the method.
 Unless a section names others, they are of commit `6b94889` on seeds 2401 to 2403. A table gives the median of the runs, and the worst in brackets. Misses are **bold**.
@@ -228,3 +228,189 @@ In `hot-tuple --seconds 45`, every firing changes one counter. Simulated at `1cf
 
 The [baseline](../decisions/background/baseline.md) is the first working version, `ce88d3d`. It ran earlier, on seeds 2401 to 2403, and not in turns with the
 others. Its simulated devices ran late, so much of its tail is not its protocol's.
+
+## From 0.4.0 to 0.5.0
+
+The benchmarks page had these figures before it was measured again for 0.5.0. They are of many builds, which each section names.
+"By" a commit means that the figure was recorded by then, and that its exact commit is not known.
+
+| case | figure | target | measured |
+|---|---|---|---|
+| The peak in safe order, three runs | wait p99, ms | 280 | **309, 311, 312** |
+| | wait p99 of `purge`, ms | 340 | **357, 362, 355** |
+| | wait p50, ms | 80 | **88, 89, 88** |
+| | charge a firing, µC | 1,100 | **1,252, 1,258, 1,253** |
+| | cores of three coordinators | 2.0 | **4.13, 4.17, 4.09** |
+| | cores of all gateways | 2.0 | **2.53, 2.61, 2.55** |
+| The plain peak, three runs of 0.4.1 | wait p99, ms | 230 | **243, 245, 244** |
+| | wait p50, ms | 62 | **74, 75, 75** |
+| | charge a firing, µC | 950 | **1,050, 1,061, 1,051** |
+| | cores of three coordinators | 2.0 | **3.66, 3.74, 3.71** |
+| | cores of all gateways | 2.0 | **2.46, 2.50, 2.50** |
+| Capacity | cores at rest: coordinators; gateways | 0.25; 0.2 | **0.39; 0.35** |
+| | the peak, on one core for each coordinator | served | **not served** |
+| | 6,000 firings a second in one building | all served | **58%** |
+| | clients' transactions a second in one building | 15,000 for 15 minutes | **9,629 for 200 s** |
+| | rate on spread counters, times etcd's | 2 | **1.3 to 1.4** |
+| The radio, two sets of sites | the peak: p99, ms | 230 | **242**, 222 |
+| | p50, ms | 62 | **64.1, 62.8** |
+| | charge a firing, µC | 950 | **960**, 935 |
+| | 1.6 times the load: p99, ms | 315 | **332**, 304 |
+| | far links: within 1 s | 90% | 96.9%, 95.2% |
+| | far links: served | 99.9% | **99.5%, 99.2%** |
+| | collisions: p99, ms | 520 | **564**, 507 |
+| | bursts: p99, ms | 780 | 752, 739 |
+| | bursts: half applied, ms | 350 | 291, 303 |
+| | 200 far dampers have acted, slowest alarm, s | 7 | 6.0, 6.4 |
+| | no wake-up receivers: charge, times that with them | 5.5 | **5.6, 6.1** |
+| | the same at a tenth of the load | 13.5 | 9.7, 9.9 |
+| Overload | a leader at 2, 4 and 8 times its capacity: share of its best rate | 80%; 80%; 50% | 100%; **73%; 35%** |
+| | its `safety` p99, s | 1 | 0.6; **1.5**; 0.7 |
+| | coordinators with a quarter of their processor time: share of the load, on 150; 300 cells | 20% | **15%**, 20%; **9%, 3%** |
+| | their `safety` p99, s | 1 | **2.1, 1.8; 3.6, 19** |
+| | a swamped cell: `safety` p99; a wide rule, s | 1; 2 | 0.4; 1.7 |
+| | usual waits again after any of these, s | 10 | 1 to 9 |
+| Failures | a leader is killed: gap in commits, ms | 200 | **240 to 473** |
+| | all coordinators are killed: first commit; usual waits, s | 6; 9 | **6.4 to 8.3; 13 or more** |
+| | the independent check at the peak, on 32; 16 cores | passes | **50 of 51**; **failed when last run** |
+| A health system | 1,000 buildings have leaders: after `apply`; after a kill, s | 20; 2 | 16.6; 1.0 |
+| | their coordinators' cores at rest | 0.5 | 0.19 to 0.24 |
+| | each site's p99 under faults | within 10% of calm | **in 1 of 3 pairs of runs** |
+| | totals agree after 96 hours alone, s | 60 | 3.4 |
+| | 129 coordinators on separate machines, under faults: p99, ms | 250 | **419** |
+| BACnet | a change among 10,000 points is stored, p99, ms | 100 | 43, 48, 36 |
+| Trends | reading a week of one point, ms | 200 | **406** at first, then 77, 81 |
+| | bytes a sample | 4 | 2.33 |
+| | with the audit: share of the coordinators' processor time | 5% | 1.2%, on 42 cells |
+| | what they add to the p99 | nothing | not measured alone |
+| The chip | flash; RAM, KiB | 350; 160 | 320; 155 |
+| | instructions from wake call to vote at the peak, at most | 60,000 | 59,670 |
+
+### The peak, before 0.5.0
+
+`campus-peak` has 300 cells, 40,000 devices and 2,000 firings a second. `--ordered` writes the labs' rules with `then`.
+
+```sh
+benchmarks/scenario campus-peak --ordered --seconds 20 --seed 41377
+```
+
+`8ff0ed9c5` and 0.4.1 (`e010ea1e`) ran in turns on an idle virtual machine with 32 AMD EPYC cores. Each of the six runs served all
+40,386 firings and passed every check.
+
+| every run, in safe order | `8ff0ed9c5` | 0.4.1 |
+|---|---|---|
+| wait p99, ms | 309, 311, 312 | 503, 502, 502 |
+| wait p50, ms | 88, 89, 88 | 105, 104, 104 |
+| charge a firing, µC | 1,252, 1,258, 1,253 | 1,396, 1,365, 1,373 |
+| cores of three coordinators | 4.13, 4.17, 4.09 | 4.22, 4.17, 4.16 |
+| cores of all gateways | 2.53, 2.61, 2.55 | 2.69, 2.65, 2.68 |
+| longest wait, ms | 816, 885, 907 | 955, 921, 909 |
+| half applied, ms | 138, 133, 141 | 376, 379, 374 |
+| wait p99 of `smoke`, ms | 438, 326, 395 | 376, 445, 301 |
+| hardware lag p99, ms | 1.35, 1.25, 1.30 | 1.35, 1.35, 1.35 |
+
+The plain peak was last timed for 0.4.1, at `163a72a3` with `--seed 8417`, on the same kind of machine.
+The journal has [every run](timing-stages-and-speed.md), and [where the time goes](where-the-time-goes.md).
+
+### Capacity, before 0.5.0
+
+| figure | command | hardware and commit |
+|---|---|---|
+| coordinators at rest | `benchmarks/at-rest` | 12 cores of their own, `c96c48fb` |
+| gateways at rest | the same | 5 cores of a busy machine, `51876716` |
+| one core each | `benchmarks/scenario campus-peak --small-coordinators 1` | [see the run](../decisions/processor-time/coordinator-time.md), by `f5ccb033` |
+| one building | `benchmarks/scenario campus-peak --cells 900 --buildings 1` | the same |
+| ideal cells: the campus, one building's most, many buildings | `benchmarks/ideal-cells campus`, `building` or `buildings` | [see the runs](../decisions/processor-time/node-time.md) |
+| clients, and [etcd](../../benchmarks/etcd/README.md) | `benchmarks/etcd/run --counters spread` | [a machine with a busy host](../decisions/transactions/keys-on-disk.md#measured), by `f5ccb033` |
+
+**Ideal cells** load real coordinators through gateways whose devices lose nothing and answer in 20 to 50 ms. They verify nothing. `LAUNCHER` names
+another release's `rouse` to load.
+
+One thread matches and decides all of a building's firings, which limits a building's size. Past that limit, its leader
+[slows the reports](../../docs/how-it-works/architecture.md#under-load).
+
+### Other radios and loads, before 0.5.0
+
+One site's p99 says little, so each figure pools twelve simulated sites. The first set starts at seed 73001 (by `2fc58943`), and the second at
+84001 (`4ae8c76f`). The radio did not get faster between them: the second set's sites are easier.
+
+```sh
+benchmarks/radio --first-seed 84001 --sites 12 ./rouse
+```
+
+The peak has 21 cells, the cases without receivers have 4, and the others 7. With `--far`, every link is three hops that each lose 20%.
+With `--radio csma` frames collide, and with `--burst 150ms` losses come in bursts. The dampers are `crowded-alarm --far`, whose first figure is of 100 seeds.
+
+- With far links, the peak needs more airtime than the busiest cells have.
+- In the second set, two parts on far links, three with collisions and many of the crowded alarm showed `applied` later than 5 s.
+- The votes of 200 far dampers take about 4 s of a 5 s deadline, so give a wider rule a longer `deadline`.
+- With no receivers at all, from a cold start, 13% and 11% of the firings went unserved, and so did most smoke alarms: their matches ended before a
+  device's next window. An alarm that lasted two wake periods (40 s) was served on all of 40 sites, within 26 s. Give the devices of `safety` rules a receiver.
+
+### Overload, before 0.5.0
+
+`benchmarks/overload` overloads `campus-peak` for 20 s. These are the runs of one build, four side by side on 32 idle AMD EPYC cores.
+No check failed, and no lock lasted over 12 s. One more run at twice the load gave no report.
+
+| case | commits a second | `safety` p99, s |
+|---|---|---|
+| `leader --cells 60 --cores 0.35 --carries 200 --times 2` | 119, 61 | 0.5, 0.8 |
+| with `--times 4` | 63, 87, 48 | 1.4, 0.9, 1.5 |
+| with `--times 8` | 27, 43, 24 | 2.5, 1.8, 1.8 |
+| `coordinators --cells 100` | 83, 115, 117 | 1.6, 1.0, 1.0 |
+
+Much of that processor time goes to the Java compiler. Two later changes for `safety` are not timed. [The journal](../decisions/overload/one-intake.md) has the details.
+
+### Failures, before 0.5.0
+
+`benchmarks/failures kill power-cut --real` kills a leader at the peak, or all five coordinators. It ran on a 32-core virtual machine whose host was often busy,
+by `f5ccb033`. A later change to how a coordinator replays its log is not timed. [The journal](../decisions/replication/coming-back.md) has the runs.
+
+The independent check is `checks/independent/run --peak --blackouts`. On 32 cores at `74894348`, seed 74001, it failed only `rejoins-in-time`: four rejoins took over 5 s. It failed on 16 at `20e347ad`.
+[Its runs](../decisions/testing/independent-check.md) are in the journal too.
+
+### A health system, before 0.5.0
+
+**1,000 buildings.** `benchmarks/buildings` puts one-gateway buildings on three coordinators of two cores each. The times to leaders are of one run
+on a 32-core virtual machine with a busy host, by `9f20b973`. The cores at rest are from `51876716`, on five cores of a busy machine, with no gateway running.
+
+**Sites under faults.** A data centre, two sites' lines and one machine at each of four sites fail at once. Three pairs of `rouse run`, with
+`--seed 31 --seconds 40`, took turns on one 32-core AMD EPYC virtual machine: calm at `20e347ad`, and with faults at `bcea0db8`. Each served all 4,313 firings
+and passed every check. The host was busiest in the first pair.
+
+| p99 of the wait, ms | calm | with the faults |
+|---|---|---|
+| `hospital-01` | 267, 285, 267 | **323**, 309, 281 |
+| `hospital-02` | 248, 277, 258 | **301**, 250, 248 |
+| `hospital-03` | 254, 246, 254 | **294**, **286**, 247 |
+| `hospital-04` | 209, 211, 208 | **253**, 200, 201 |
+| The clinics | 321, 308, 299 | 397, 395, 358 |
+
+In a smaller run, a site's three coordinators were killed with its line down. It committed again 5.5 s after they were started, and lost no event.
+
+**96 hours alone.** `benchmarks/site-alone` simulates that, with a power cut halfway (by `e2322798`). All 49,355 badges were counted, 34,536 puts waited
+for the line, and every check passed. This simulation charges nothing for processor time.
+
+### Separate machines, before 0.5.0
+
+Each row is one run of `benchmarks/separate-machines` on virtual machines of 4 or 8 cores, with 40 ms between the data centres and every site. For 22 of the 40 measured seconds of a run with faults,
+a data centre and one coordinator at each hospital had lost their power, and two hospitals their lines. Every check of `rouse verify` passed. The targets are a p99 of 250 ms, and 1 s for `safety`.
+
+| System | Commit, seed | Served | Hospitals' p99 | Clinics' p99 | Slowest smoke alarm |
+|---|---|---|---|---|---|
+| 129 coordinators, 40 hospitals, 400,000 devices and 20,000 firings a second on 68 machines, with faults | `f2c0483b`, 92 | 804,860 of 804,990 | **397 ms** | **452 ms** | 646 ms |
+| A quarter of that on 27 machines, calm | just after `949ace23`, 91 | all 200,902 | 246 ms | **343 ms** | 432 ms |
+| The quarter, with faults | the same | 200,604 | **616 ms** | **384 ms** | 991 ms |
+
+Without faults, a hospital's coordinator used 0.37 cores and 0.62 MB a second on average among 10 hospitals, and 0.44 cores and 0.73 MB among 40.
+The machines' network uses their own cores, and their processors differ by up to a factor of two, which adds to the waits and blurs that comparison. [The journal](health-system-at-scale.md) has every run.
+
+### BACnet and trends, before 0.5.0
+
+`benchmarks/bacnet` runs three coordinators, one gateway and 200 controllers. It times a change from its notification until the API shows it.
+The three runs had 3 cores (by `f2c0483b`), and the slowest single change took 107 ms. [Earlier runs](../decisions/wired-equipment/bacnet-client.md#figures) had a very
+busy machine. One of them, with a hung and a flooding controller, had a p99 of **121 ms**.
+
+`TrendBenchmark 100` stores a week of one building with 2,860 sensors, and reads it with the files in memory. A full campus was not measured.
+The processor time is from a profile of `campus-peak --cells 42 --buildings 2 --seconds 200 --seed 8101`. Both are
+[in the journal](../decisions/alarms-and-records/audit-and-trends.md), by `f5ccb033`.
