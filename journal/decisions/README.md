@@ -74,6 +74,7 @@
 
 ## Processor time
 
+- [What a cold coordinator spends, and the levers that were left](processor-time/cold-coordinators.md)
 - [Where the coordinators' time goes](processor-time/coordinator-time.md)
 - [The gateways' processor time](processor-time/gateway-time.md)
 - [The leader's time for a firing](processor-time/leader-time.md)
