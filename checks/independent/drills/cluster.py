@@ -10,6 +10,7 @@ import time
 
 from drive.node import wait_until
 
+from .desk import PATIENCE_S
 from .plant import BOUND_S, STILL_S
 
 FORCED_WITHIN_S = 60
@@ -122,19 +123,36 @@ def lost_log(desk):
     cluster.wait_until_rejoined(cluster.coordinators)
 
 
+def _force(desk, survivor):
+    survivor.arguments.append("--force-recovery")
+    desk.cluster.start([survivor])
+    survivor.arguments.pop()
+    wait_until("the forced building to be paused", lambda: desk.alarms("paused"), FORCED_WITHIN_S)
+    wait_until("the forced catalog", lambda: (desk.cluster.status() or {}).get("catalog_leader"), FORCED_WITHIN_S)
+
+
 def forced_recovery(desk):
-    """It is the last, as it leaves one coordinator."""
+    """The survivor restarts twice: while it is alone, when it must be forced again, and once the others have been replaced."""
     cluster, mark = desk.cluster, desk.record.stamp()
     desk.commit(f'put x/desk ("forced", {mark})')
-    survivor = next(node for node in cluster.coordinators if node.name == desk.building()["leader"])
+    survivor = desk.leader()
+    lost = [node for node in cluster.coordinators if node is not survivor]
     desk.faults.stop("kill for good", cluster.coordinators)
-    survivor.arguments.append("--force-recovery")
-    cluster.start([survivor])
-    wait_until("the forced building to be paused", lambda: desk.alarms("paused"), FORCED_WITHIN_S)
-    survivor.arguments.pop()
-    wait_until("the forced catalog", lambda: (cluster.status() or {}).get("catalog_leader"), FORCED_WITHIN_S)
+    _force(desk, survivor)
     desk.faults.stop("kill", [survivor])
     cluster.start([survivor])
+    time.sleep(BOUND_S / 3)
+    with cluster.api(BOUND_S) as api:
+        code, answer = api.call(cluster.coordinators.index(survivor), "GET", "/v1/bags/x/desk")
+    got = [code, all(node.name in str(answer) for node in lost)]
+    desk.expect("forcing-loses-no-more", f"a read after a restart alone, and whether `{answer}` says for whom it waits", got, [503, True])
+    desk.faults.stop("kill", [survivor])
+    _force(desk, survivor)
+    for node in lost:
+        shutil.rmtree(cluster.disk_of(node))
+    cluster.start(lost)
+    wait_until("a coordinator to spare", lambda: (cluster.status() or {}).get("failures_to_spare") == len(cluster.coordinators) // 2, PATIENCE_S)
+    desk.faults.kill_and_rejoin(survivor)
     desk.expect("forcing-loses-no-more", "the pause, after a restart", desk.alarms("paused"), ["x"])
     desk.expect("forcing-loses-no-more", "what the survivor had", desk.tuples("x/desk", '("forced", _)'), [["forced", mark]])
     desk.resume("x")

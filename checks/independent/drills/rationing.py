@@ -32,6 +32,8 @@ def full_radio(desk):
     for stack, answer in shed.items():
         got = [GATEWAY in answer["detail"], _votes(desk, f"x/stack-{stack}/") - before[stack]]
         desk.expect("full-radio-sheds", "whether it names the cell, and its locks", got, [True, 0])
+    if latches := desk.resets(*(f"x/stack-0/lamp-{n}" for n in range(STACK))):  # The next drill commands these lamps.
+        desk.carry_out(*latches, 'put x/stack-0/lamp-* ("level", 0)')
 
 
 def _votes(desk, prefix):

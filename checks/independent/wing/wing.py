@@ -4,8 +4,8 @@ import threading
 import time
 
 from drive.client import Client
-from drive.node import wait_until
-from drive.stock import history_pages, rows_of
+from drive.node import Stuck, wait_until
+from drive.stock import history_pages, must_get, rows_of
 
 from . import site
 from .hardware import Hardware
@@ -80,7 +80,10 @@ class Wing:
             client.ask_everything_again()
         client = self._clients[0]
         pages = list(history_pages(client, site.NAME))
-        client.read(site.LOG)
+        (log,) = (bag for bag in must_get(client, "/v1/bags", building=site.NAME)["bags"] if bag["bag"] == site.LOG)
+        if log["size"] != len(log["entries"]):
+            raise Stuck(f"could not list all of {site.LOG}")
+        self._record.note("read", tuples=[entry["tuple"] for entry in log["entries"]])
         with self._cluster.api() as api:
             wait_until("the wing's alarms", lambda: self._look(api), SETTLE_PATIENCE_S)
         devices = {row["name"]: {name: row[name] for name in ("tuples", "holds")} for row in rows_of(client, "/v1/devices", site.NAME)}
