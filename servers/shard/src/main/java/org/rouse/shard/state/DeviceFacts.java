@@ -62,7 +62,7 @@ final class DeviceFacts {
         if (state.factVersion < 3) {
             settleAll(state, name);
         } else if (device.fits()) {
-            state.staged.joining(name);
+            StrandedStages.joining(state, name);
             JoinSnapshots.takeInPending(device);
             ReleasedHolds.leaveOutOfSnapshot(state, name);
             JoinSnapshots.conform(state, name);

@@ -71,7 +71,7 @@ final class Installation {
                 state.feedWhole(bag);
             }
         }
-        state.staged.followPlan();
+        StrandedStages.followPlan(state);
         state.spread.followPlan();
         state.copies.followPlan();
         state.lags.followPlan(plan);

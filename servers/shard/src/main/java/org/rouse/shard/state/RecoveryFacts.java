@@ -91,8 +91,10 @@ final class RecoveryFacts {
             Pause pause = epoch.pause();
             if (state.factVersion >= 5 && pause != null) {
                 // A restore takes the other sites back too.
-                state.staged.dropWhatMayHaveRun(
-                        mending.getOrder().hasLoad() ? List.of() : state.parcels.takeHeld(), pause.getSinceWallUs());
+                StrandedStages.dropWhatMayHaveRun(
+                        state,
+                        mending.getOrder().hasLoad() ? List.of() : state.parcels.takeHeld(),
+                        pause.getSinceWallUs());
             }
         }
         state.epoch = inANewTerm(epoch, epoch, mending.getLogTerm());

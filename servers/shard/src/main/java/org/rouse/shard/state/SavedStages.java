@@ -58,7 +58,7 @@ public final class SavedStages {
     /** Once the bags, the devices and the alarms are loaded. */
     void restore(ShardState state, long steadyUs, long wallUs) {
         if (state.factVersion >= 3) {
-            state.staged.giveUpAllBut(saved.getPartsList());
+            StrandedStages.giveUpAllBut(state, saved.getPartsList());
         }
         state.staged.forgetAll();
         for (StagedPart part : saved.getPartsList()) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,9 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
-import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
-import org.rouse.messages.proto.Parcel;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.TxnId;
@@ -28,11 +25,9 @@ import org.rouse.messages.proto.Verb;
 import org.rouse.rules.AbleLines;
 import org.rouse.rules.RuleText;
 import org.rouse.shard.proto.Delivery;
-import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.proto.StagesDated;
 import org.rouse.shard.proto.Timing;
-import org.rouse.tuples.Tuple;
 
 /**
  * What commits with {@code then} still owe this shard's bags.
@@ -318,28 +313,6 @@ public final class StagedParts {
         }
     }
 
-    /** The device is about to take a snapshot, so what a restore has left for that is pending again. */
-    void joining(String device) {
-        List<StagedPart> parts = byBag.getOrDefault(device, List.of());
-        for (int index = 0; index < parts.size(); index++) {
-            StagedPart part = parts.get(index);
-            if (part.getAwaitsJoin()) {
-                long number = state.device(device).nextNumber++;
-                DeviceFacts.pend(
-                        state,
-                        device,
-                        PendingPart.newBuilder()
-                                .setNumber(number)
-                                .setTxn(part.getStage().getTxn())
-                                .setCommittedAs(part.getCommittedAs())
-                                .setSinceSteadyUs(part.getSinceSteadyUs())
-                                .setUrgency(part.getUrgency())
-                                .build());
-                replace(parts, index, part.toBuilder().clearAwaitsJoin().setNumber(number));
-            }
-        }
-    }
-
     void acknowledged(long alarm) {
         for (StagedPart part : all()) {
             if (alarm != 0 && part.getAwaitsAlarm() == alarm) {
@@ -356,29 +329,7 @@ public final class StagedParts {
         }
     }
 
-    /** Gives up what the new version of the site has no place for. */
-    void followPlan() {
-        Predicate<Op> homeless = op -> {
-            PointSpec.Role role =
-                    state.plan.role(op.getBag(), Protos.tuple(op.getEntry().getTuple()));
-            return (op.getNumber() == 0 && !op.getIfAble())
-                    ? !state.plan.stores().contains(op.getBag())
-                    : role != PointSpec.Role.ACTUATOR && (role != PointSpec.Role.SLOT || op.getVerb() != Verb.PUT);
-        };
-        Predicate<Op> impossible =
-                homeless.or(op -> state.factVersion >= 3 && (op.getNumber() > 0 || op.getIfAble()) && isRefused(op));
-        for (List<StagedPart> parts : byBag.values()) {
-            for (int index = 0; index < parts.size(); index++) {
-                if (parts.get(index).getOpsList().stream().anyMatch(impossible)) {
-                    replace(
-                            parts,
-                            index,
-                            without(parts.get(index), impossible, "a new version of the site")
-                                    .setWasCountered(parts.get(index).getHasLater()
-                                            || parts.get(index).getIsTied()));
-                }
-            }
-        }
+    void sweepAll() {
         List.copyOf(byBag.keySet()).forEach(this::sweep);
     }
 
@@ -447,55 +398,6 @@ public final class StagedParts {
                         .build()));
     }
 
-    /** A backup takes the place of every op that has yet to be sent, unless it has that too. */
-    void giveUpAllBut(List<StagedPart> saved) {
-        Set<List<?>> kept = new HashSet<>();
-        saved.forEach(part -> kept.add(List.of(part.getStage(), nameInCommit(part))));
-        for (StagedPart part : all()) {
-            if ((part.getOpsCount() + part.getProofsCount() > 0
-                            || !part.getSuperseded().isEmpty())
-                    && !kept.contains(List.of(part.getStage(), nameInCommit(part)))) {
-                state.unapplied.superseded(part.getStage().getTxn(), nameInCommit(part));
-            }
-        }
-    }
-
-    /**
-     * The log may have lost the follow-ups of what waits. What would do harm a second time is given up, with an alarm: a fleeting command,
-     * and these puts for other sites.
-     */
-    void dropWhatMayHaveRun(List<Parcel> parcels, long wallUs) {
-        Predicate<Op> fleeting =
-                op -> state.plan.devices().containsKey(op.getBag()) && JoinSnapshots.isFleeting(state.plan, op);
-        for (List<StagedPart> parts : byBag.values()) {
-            for (int index = 0; index < parts.size(); index++) {
-                StagedPart part = parts.get(index);
-                List<Op> rest =
-                        part.getOpsList().stream().filter(fleeting.negate()).toList();
-                if (rest.size() < part.getOpsCount()) {
-                    replace(parts, index, inDoubt(part, wallUs).clearOps().addAllOps(rest));
-                }
-            }
-        }
-        for (Parcel parcel : parcels) {
-            StagedPart.Builder part =
-                    StagedPart.newBuilder().setStage(parcel.getStage()).setUrgency(parcel.getUrgency());
-            parcel.getOpsList().stream()
-                    .map(Op::getBag)
-                    .distinct()
-                    .forEach(
-                            bag -> add(inDoubt(part.setBag(bag).build(), wallUs).build()));
-        }
-    }
-
-    private StagedPart.Builder inDoubt(StagedPart part, long wallUs) {
-        TxnId txn = part.getStage().getTxn();
-        state.unapplied.dropped(txn, nameInCommit(part));
-        String text = "its part of " + Protos.text(txn)
-                + " may never have been carried out: the log that would tell was lost, and it must not be done twice";
-        return part.toBuilder().setAwaitsAlarm(UnappliedParts.stopWhatFollows(state, part.getBag(), text, wallUs));
-    }
-
     void forgetAll() {
         changed.addAll(bagsByTxn.keySet());
         byBag.clear();
@@ -508,17 +410,6 @@ public final class StagedParts {
             changed.forEach(onChange);
             changed.clear();
         }
-    }
-
-    /** Whether the write's point, which the site still has, would no longer take it. */
-    private boolean isRefused(Op op) {
-        DeviceSpec device = requireNonNull(state.plan.devices().get(op.getBag()));
-        Tuple tuple = Protos.tuple(op.getEntry().getTuple());
-        PointSpec point = device.getPoints(Plan.pointIndex(device, tuple.get(0)));
-        return op.getVerb() != Verb.RELEASE
-                && (!Ranges.takes(point, tuple.get(1))
-                        || (op.getVerb() == Verb.HOLD && !point.hasInitial())
-                        || (op.getIfAble() && !state.plan.lasts(op.getBag(), tuple.get(0))));
     }
 
     /** Gives the output's waiting ops the number of the part in which their commit has made a hold, by which their follow-up will know it. */
@@ -562,7 +453,7 @@ public final class StagedParts {
         changed.add(part.getStage().getTxn());
     }
 
-    private static StagedPart.Builder without(StagedPart part, Predicate<Op> superseded, String by) {
+    static StagedPart.Builder without(StagedPart part, Predicate<Op> superseded, String by) {
         StagedPart.Builder rest = part.toBuilder().clearOps();
         for (Op op : part.getOpsList()) {
             if (superseded.test(op)) {
