@@ -42,9 +42,24 @@ Two seeds overrun a limit, and no record of theirs is false.
 
 ## A second sweep
 
-`--plant` 413501182 failed `whole-in-the-plant`: a stage's put stayed under a client's hold, while the rest of the stage moved. A follow-up took every hold
-of its priority for its own commit's if its number lay between the commit's and the last stage's. The comment said that such a hold lies beneath the last stage's, which
-is no help if that one has a time. An owed op now lists the parts of its own commit's holds (`held_in`). The test is in `PlantSeedsTest`.
+The same sizes, with each first seed 500,000 higher, after the first ten fixes.
+
+| seed | check | cause | fix |
+|---|---|---|---|
+| `--plant` 413501182 | `whole-in-the-plant` | A follow-up took every hold of its priority for its own commit's, if its number lay between the commit's and the last stage's. Such a hold lies beneath the last stage's, which is no help if that one has a time. So a put stayed masked while the rest of its stage moved. | An owed op lists the parts of its own commit's holds (`held_in`). |
+| `--plant` 113502444 | `left-out` | A stage's line that needed its device was superseded. The line that was left said `if able`, and was left out. | Such a line keeps its words only if all of its device's have them. |
+| 131500548, 131501229, 131504073 | `no-silent-miss`, `no-match-forgotten` | A new leader discarded events of unknown standing with no record, since another rule was about to take them. It never did. | They are always recorded. |
+| `--plant` 113502489 | `true-absence` | A wiped sleeper joined with a phase 220 ms later than its old one. That passed for a late report, so the old phase was kept. | A new join forgets the phase. |
+| `--plant` 113501448 | `true-absence` | A stuttering gateway read a pong 370 ms late, and took that for a new phase. | A pong agrees with the known phase if its wait can explain the difference. |
+| `--rooms` 313500320 | `honest-doubt` | The record was true. It named a sensor that was wiped as the match began, 74 s before the other sensor's readings came. | The check counts a match as recent when its last reading came lately. |
+
+`PlantSeedsTest`, `EarlyEventsTest` and `ListenWindowsTest` have the directed tests. Two tries at a whole scenario for the wiped sleeper did not fail on the old build, so it has a unit test.
+
+**Tried and dropped:** calling no sleeper silent until a whole period has been swept. That makes silence independent of the phase, and passed both seeds. But every real death
+is then noticed later, also by a `safety` rule with `if able`: 3.4 s for 2.4 at a period of 1 s. At 2 s it was 27 s for 4.2, since a sweep's tries are not counted and nothing
+told the shard. A timer would have mended that, and left the cost of a period. So a wrong phase from another cause can still make a healthy sleeper `silent` for a second. Its command then follows, with an alarm.
+
+131503705 (`starved`) and the seeds that failed `slow-recovery` are untraced.
 
 ## The scripts that reproduced wrong answers in 0.4.1
 

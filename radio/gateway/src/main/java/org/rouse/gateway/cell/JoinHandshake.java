@@ -42,7 +42,11 @@ final class JoinHandshake {
             return;
         }
         peer.retryBackoff().end();
-        peer.learnWindows(nowUs, join.windowInMs(), 0, false);
+        if (passedOnUs == Long.MAX_VALUE) {
+            // A wiped device has a new phase, however close that is to the old one.
+            peer.listenWindows().forget();
+        }
+        peer.learnWindows(nowUs, join.windowInMs(), 0, false, 0);
         if (welcome != null && welcome.nonce() == join.nonce()) {
             peer.reply(welcome);
         } else {

@@ -251,14 +251,15 @@ public final class ListenWindows {
      * Waiting for the channel only ever makes the window seem late, so of two reports that agree the earlier is kept.
      *
      * @param isPrompt the report is unlikely to have waited as long as a request to join does
+     * @param unreadUs how long it may have lain while the gateway stood still
      */
-    void learn(long saidUs, int windowInMs, int attentiveMs, boolean isPrompt) {
+    void learn(long saidUs, int windowInMs, int attentiveMs, boolean isPrompt, long unreadUs) {
         long seemsUs = saidUs + windowInMs * US_A_MS;
         long laterUs = Math.floorMod(seemsUs - windowUs + periodUs / 2, periodUs) - periodUs / 2;
         long driftUs = driftUs(saidUs);
-        boolean agrees = known && Math.abs(laterUs) <= LONGEST_QUEUE_US + driftUs;
+        boolean agrees = known && Math.abs(laterUs) <= LONGEST_QUEUE_US + driftUs + (laterUs > 0 ? unreadUs : 0);
         windowUs = agrees ? seemsUs - Math.max(0, laterUs - driftUs) : seemsUs;
-        doubtUs = !agrees ? LONGEST_QUEUE_US : isPrompt ? doubtUs / DOUBT_SHRINKS_BY : doubtUs;
+        doubtUs = !agrees ? LONGEST_QUEUE_US : isPrompt && unreadUs == 0 ? doubtUs / DOUBT_SHRINKS_BY : doubtUs;
         known = true;
         learntUs = saidUs;
         learntLinkUs = path.linkUs();

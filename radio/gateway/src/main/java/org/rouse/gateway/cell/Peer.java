@@ -394,8 +394,8 @@ public final class Peer {
     }
 
     /** From a frame that has just come. */
-    void learnWindows(long nowUs, int windowInMs, int attentiveMs, boolean isPrompt) {
-        listenWindows.learn(nowUs - path.crossingUs(), windowInMs, attentiveMs, isPrompt);
+    void learnWindows(long nowUs, int windowInMs, int attentiveMs, boolean isPrompt, int mayHaveWaitedMs) {
+        listenWindows.learn(nowUs - path.crossingUs(), windowInMs, attentiveMs, isPrompt, mayHaveWaitedMs * 1_000L);
         phaseWantedUntilUs = Long.MIN_VALUE;
         if (hearsCalls()) {
             listenWindows.trust();

@@ -46,7 +46,7 @@ final class UplinkItems {
                 }
             } else if (item instanceof Uplink.Pong pong && !frame.overtaken()) {
                 // Its times count from when it was sent, so a late one would put the windows in the wrong place.
-                pong(peer, pong, nowUs);
+                pong(peer, pong, nowUs, mayHaveWaitedMs);
             } else if (item instanceof Uplink.Grouped) {
                 peer.owesGroups = false;
                 peer.knowsGroups = true;
@@ -186,9 +186,9 @@ final class UplinkItems {
         }
     }
 
-    private static void pong(Peer peer, Uplink.Pong pong, long nowUs) {
+    private static void pong(Peer peer, Uplink.Pong pong, long nowUs, int mayHaveWaitedMs) {
         boolean isMeeting = peer.listenWindows().attentiveForUs(nowUs) == 0;
-        peer.learnWindows(nowUs, pong.windowInMs(), pong.attentiveMs(), true);
+        peer.learnWindows(nowUs, pong.windowInMs(), pong.attentiveMs(), true, mayHaveWaitedMs);
         if (!peer.hearsCalls() && pong.attentiveMs() > 0) {
             peer.probedUntilUs = Long.MIN_VALUE;
             if (isMeeting) {

@@ -178,7 +178,7 @@ final class EarlyEventFilter {
                 : UNDATED_US;
     }
 
-    /** An event that another rule is about to take has been served, and needs no record. */
+    /** An early event that another rule is about to take needs no record. One of unknown standing does, since the other may never take it. */
     private void discard(Line.Seek line, Effect.Take event, Standing standing) {
         List<Trigger> takers = trigger.firings.takersOf(event.bag()).stream()
                 .filter(other -> !other.equals(trigger)
@@ -189,7 +189,7 @@ final class EarlyEventFilter {
                 || context.plan().imports(event.bag())
                 || context.plan().exported().contains(event.bag());
         trigger.order.passOver(event.bag(), List.of(event.entry()), isLeftToOthers);
-        if (takers.stream().anyMatch(other -> isMetWith(other, event))) {
+        if (standing != Standing.UNKNOWN && takers.stream().anyMatch(other -> isMetWith(other, event))) {
             return;
         }
         // No match shows an event that is heard of only when its lines have failed.

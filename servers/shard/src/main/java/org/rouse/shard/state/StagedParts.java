@@ -158,7 +158,13 @@ public final class StagedParts {
                 }
             }
         }
-        parts.values().forEach(part -> add(part.build()));
+        for (StagedPart.Builder part : parts.values()) {
+            if (!part.getIfAble()) {
+                // The line that needs the device may be superseded, and the others must still wait for it.
+                part.getOpsBuilderList().forEach(Op.Builder::clearIfAble);
+            }
+            add(part.build());
+        }
         changed.add(txn);
     }
 

@@ -247,6 +247,21 @@ class EarlyEventsTest {
     }
 
     @Test
+    void aPressOfUnknownStandingIsOnRecordThoughAnotherRuleMeansToTakeIt() {
+        Played played = stage("discard", "rd b/smoke ('v', 0)")
+                .device("b/smoke", "sensor", "0")
+                .actuators("a/lamp")
+                .rules(lines("rule note; when; get a/panel ('v', _); do; put a/lamp ('v', 1); end"))
+                .fault("at: 3s, do: jam, target: device a/lamp, for: 80s")
+                .fault("at: 3s, do: jam, target: device a/fan, for: 80s")
+                .sample(5_000, "a/panel", 1, "")
+                .fault("at: 6s, do: kill, target: leader a, for: 5s")
+                .play(120);
+
+        assertThat(played.attempts("reset")).anyMatch(attempt -> attempt.discarded());
+    }
+
+    @Test
     void anEventThatAnIfRulesOutIsNotEarly() {
         Played played = stage("discard", "if ?n > 5; rd a/smoke ('v', 0)")
                 .sample(5_000, "a/panel", 1, "")

@@ -74,6 +74,25 @@ class PlantSeedsTest {
     }
 
     @Test
+    void aStageStillNeedsADeviceWhoseOtherLineWasSuperseded() {
+        Played played = new Stage(folder)
+                .device("a/flow", "sensor", "0")
+                .actuators("a/fan", "a/damper")
+                .request(
+                        2_000,
+                        "staged",
+                        5_000,
+                        lines("put a/damper ('v', 2); then when rd a/flow ('v', 1) within 18s; put a/damper ('v', 3);"
+                                + " else; hold a/fan ('v', 3); put a/fan ('v', 1) under holds if able"))
+                .request(6_000, "same", 5_000, lines("hold a/fan ('v', 3)"))
+                .fault("at: 15s, do: jam, target: device a/fan, for: 30s")
+                .play(90);
+
+        assertThat(played.record().transactions())
+                .noneMatch(attempt -> attempt.ops().stream().anyMatch(op -> op.leftOut() != null));
+    }
+
+    @Test
     void aWayOutTimesItsHoldsThoughTheFirstStageIsStillPending() {
         Played played = new Stage(folder)
                 .device("a/s", "sensor", "0")

@@ -160,14 +160,17 @@ final class HonestDoubt {
                 : Witness.of(history, rule, previous).votedUs();
     }
 
-    /** The earliest time from which a silence can have led to this record. A stretch may be recorded only at its end. */
+    /** The earliest time from which a silence can have led to this record. A stretch may be recorded only at its end, or when its last reading has come. */
     private static long causeUs(Rule rule, @Nullable Matches matches, Attempt attempt) {
         long recentUs = attempt.decidedUs() - RECORDED_WITHIN_US - Times.micros(rule.dwell());
         if (matches == null) {
             return -Spans.FOREVER_US;
         }
         return matches.witnessed(null).possible().stream()
-                .filter(stretch -> stretch.latestEndUs() >= recentUs)
+                .filter(stretch -> stretch.latestEndUs() >= recentUs
+                        || stretch.moments().stream()
+                                .anyMatch(moment ->
+                                        moment.knownUs() >= recentUs && moment.knownUs() <= attempt.decidedUs()))
                 .mapToLong(Stretch::earliestBeginUs)
                 .reduce(recentUs, Math::min);
     }
