@@ -19,6 +19,7 @@
 - [Runs on separate machines before 0.4.0](earlier-deployments.md)
 - [Measuring the finished whole](final-runs.md)
 - [A health system on separate machines](health-system-at-scale.md)
+- [The health system, two builds in turns](health-system-in-turns.md)
 - [The health system with held stages](health-system-with-held-stages.md)
 - [The first hunt and fixes after 0.4.0](hunt-after-0.4.0.md)
 - [The last hunt before 0.4.1](last-hunt-before-0.4.1.md)
