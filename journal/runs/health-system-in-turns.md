@@ -7,3 +7,5 @@
 
 Neither showed on one machine, where coordinators have cores to spare and no host takes their time. Nor can it cut a disk's power.
 A quarter of the system is the least with the same shape: 26 machines, of which six hold four hospitals' coordinators each on four cores.
+
+That layout is full even when calm. So the second question also needs the same system with eight cores on the hospitals' machines, to tell what the faults cost from what the shortage does.

@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.peers.ProcessTime;
 import org.rouse.coordinator.proto.Gossip;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Decision;
@@ -225,7 +226,7 @@ final class TestCluster {
                 disk(number),
                 random.split(),
                 heapBytes,
-                () -> 0);
+                new ProcessTime(spareLoop(number)::processUsedUs, 4));
         nodes.put(
                 number,
                 CoordinatorNode.start(
