@@ -570,6 +570,7 @@
 - [Following a large bag ran coordinators out of memory](replication-and-overload/following-a-large-bag-kills-coordinators.md)
 - [A new building waited for a founder that died as it was placed](replication-and-overload/founder-dies-before-its-shard-begins.md)
 - [A full disk was taken for a damaged one](replication-and-overload/full-disk-advice.md)
+- [Hand-overs fed on each other](replication-and-overload/hand-overs-feed-on-each-other.md)
 - [A coordinator with a hung disk counted as a spare](replication-and-overload/hung-disk-counts-as-spare.md)
 - [A node with a hung disk hid a new building](replication-and-overload/hung-disk-node-hides-a-new-building.md)
 - [A late message made a node deaf to a peer](replication-and-overload/late-message-deafens-node.md)
@@ -597,6 +598,7 @@
 - [`member add` and `apply` moved replicas to a dead coordinator](replication-and-overload/replicas-move-to-a-dead-node.md)
 - [With two coordinators and one replica, a restarted building waits for the other coordinator](replication-and-overload/restart-waits-for-the-other-of-two.md)
 - [A coordinator that had been away answered from its old directory](replication-and-overload/returning-coordinator-answers-from-old-directory.md)
+- [A sensor was blamed for a slow gateway](replication-and-overload/sensor-blamed-for-a-slow-gateway.md)
 - [service-stops-on-bad-days](replication-and-overload/service-stops-on-bad-days.md)
 - [A building added while a node was dead never started](replication-and-overload/shard-never-founded.md)
 - [A slow disk counted as a spare](replication-and-overload/slow-disk-counts-as-a-spare.md)

@@ -322,6 +322,12 @@ public final class Cells {
         return cell.monitor.stalledUs(cell.rest);
     }
 
+    /** Whether its gateway has delayed firings badly within the last few seconds, whatever the cause. */
+    public boolean wasSlowLately(String name) {
+        CellSession cell = cells.get(name);
+        return cell != null && cell.serving.wasSlowLately();
+    }
+
     /** Whether its channel has little room, or its gateway little time. */
     public boolean isCrowded(String name) {
         CellSession cell = cells.get(name);

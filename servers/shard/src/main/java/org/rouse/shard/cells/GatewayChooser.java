@@ -199,6 +199,10 @@ final class GatewayChooser {
         }
     }
 
+    boolean wasSlowLately() {
+        return holder.gauge.wasSlowLately();
+    }
+
     /** Null unless the gateway that serves is slow. */
     @Nullable
     String whySlow() {

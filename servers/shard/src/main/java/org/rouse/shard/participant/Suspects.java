@@ -57,6 +57,7 @@ final class Suspects {
                 .toList();
         for (String cell : involved) {
             all.add(new Gateway(cell));
+            all.add(new Load("the gateway of " + cell + " is slow", () -> cells.wasSlowLately(cell), any -> false));
             all.add(new Load(
                     "the gateway of " + cell + " is short of processor time",
                     () -> cells.strain(cell) > 0,

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.DeviceLine;
 import org.rouse.simulation.SimulatedCampus;
+import org.rouse.simulation.soak.Ailment;
 
 /** Whatever a trouble has brought on a rule or a device ends when the trouble does. */
 class AfterABadDayTest {
@@ -90,12 +91,36 @@ class AfterABadDayTest {
         }
     }
 
+    /** No heartbeat is missed in either case, and the gateway keeps up between its stalls. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void busyRoomsAreServedAgainWithinTenSecondsOfASlowGatewaysRecovery(boolean stalls) {
+        Ailment ailment = stalls ? Ailment.stutter(300, 305) : Ailment.slowLink(700, 700);
+        stage.at(30_000, campus -> ailment.strike(campus, "a/gw", 40_000_000));
+        List<List<Long>> changesMs = new ArrayList<>();
+        for (int room = 0; room < 6; room++) {
+            changesMs.add(ward("a/presence-" + room, "a/light-" + room, room, 120_000, 200));
+        }
+        Played played = stage.play(125);
+
+        assertThat(played.record().transactions()).anyMatch(attempt -> "nok".equals(attempt.reason()));
+        for (int room = 0; room < 6; room++) {
+            assertThat(waitsMs(played, "a/light-" + room, changesMs.get(room), 80_000, 118_000))
+                    .as("room %d", room)
+                    .allMatch(waitMs -> waitMs < 1_000);
+        }
+    }
+
     private static void slowFurther(SimulatedCampus campus) {
         campus.membersOf("a").forEach(node -> campus.disk(node).setSyncUs(700_000));
     }
 
     /** A light that follows a presence which changes every second or two. Gives the times of those changes. */
     private List<Long> ward(String presence, String light, int seed, long untilMs) {
+        return ward(presence, light, seed, untilMs, 1_500);
+    }
+
+    private List<Long> ward(String presence, String light, int seed, long untilMs, int spreadMs) {
         stage.device(presence, "sensor", "2").actuators(light);
         for (int value = 0; value < 2; value++) {
             stage.rules("rule to-%d-%d\nwhen\n rd %s (\"v\", %1$d)\ndo\n put %s (\"v\", %1$d)\nend\n"
@@ -103,7 +128,7 @@ class AfterABadDayTest {
         }
         Random random = new Random(seed);
         List<Long> changesMs = new ArrayList<>();
-        for (long atMs = 1_000; atMs < untilMs; atMs += 1_000 + random.nextInt(1_500)) {
+        for (long atMs = 1_000; atMs < untilMs; atMs += 1_000 + random.nextInt(spreadMs)) {
             stage.sample(atMs, presence, changesMs.size() % 2, "");
             changesMs.add(atMs);
         }
