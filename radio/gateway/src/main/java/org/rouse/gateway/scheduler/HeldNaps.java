@@ -7,12 +7,12 @@ import org.rouse.gateway.cell.RadioTiming;
 import org.rouse.messages.proto.PointSpec;
 
 /**
- * Lets the devices of a later stage sleep for as long as their commit cannot come: the acknowledgement from above must go up, and the leader
- * must decide. Their naps share the frame of the commit above. See journal/decisions/holds-and-stages/stage-radio.md.
+ * Lets the devices of a later stage sleep for as long as their commit can hardly come: the commit above must go down, its acknowledgement
+ * must go up, and the leader must decide. Their naps share the frame of the commit above. See journal/decisions/holds-and-stages/stage-radio.md.
  */
 final class HeldNaps {
     /** A nap costs a waking, and its bytes delay the commit above. */
-    private static final long SHORTEST_US = 15_000;
+    private static final long SHORTEST_US = 6_000;
 
     /** A new command, which may be for {@code safety}, waits for the nap's end. */
     private static final long LONGEST_US = 100_000;
@@ -48,7 +48,7 @@ final class HeldNaps {
             long tookUs = nowUs
                     - held.stream().mapToLong(contact -> contact.lockedUs).reduce(above.contact.lockedUs, Math::max);
             decidingUs = Math.min(tookUs, decidingUs + (tookUs - decidingUs) / RISES_IN_DECISIONS);
-            long ackUs = RadioTiming.WRITING_US + above.contact.peer.path().crossingUs();
+            long ackUs = RadioTiming.WRITING_US + 2 * above.contact.peer.path().crossingUs();
             for (Contact contact : held) {
                 long napUs = Math.min(LONGEST_US, ackUs + decidingUs + contact.leadUs());
                 boolean sharesFrame = contact.hops() <= above.contact.hops();

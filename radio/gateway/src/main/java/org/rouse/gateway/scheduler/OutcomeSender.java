@@ -314,6 +314,10 @@ final class OutcomeSender {
     void sent(long nowUs, boolean ownFrame) {
         double delivery = delivery();
         boolean pressed = owed.isPressed() && missed > 0 && nowUs - owed.firstToldUs < PRESSED_FOR_US;
+        if (owed.wantsPromptAck) {
+            // Or spare copies would find the channel clear, and hold its acknowledgement up.
+            contact.channel.expect(nowUs + peer.path().crossingUs(), contact.answerUs());
+        }
         missed = pressed ? PRESSED_MISS : missed * (1 - delivery);
         contact.receipt.told(delivery);
         sleeps *= peer.hearsCalls() ? 1 : 1 - delivery * contact.hitsWindow(nowUs);
