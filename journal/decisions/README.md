@@ -42,6 +42,7 @@
 - [One start for the timed holds of a stage](holds-and-stages/shared-starts.md)
 - [The radio's share of a later stage](holds-and-stages/stage-radio.md)
 - [How `then` delivers its later stages](holds-and-stages/then.md)
+- [Tuning the radio for stages](holds-and-stages/tuning-the-ordered-campus.md)
 
 ## Interfaces
 

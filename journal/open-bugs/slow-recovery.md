@@ -8,3 +8,4 @@
 | `read-all` | 10500061, 10500169, 61400001 | [A read](wide-read-never-commits.md#refusals) of 54 to 92 far sensors in a cell, with slow calls or collisions | Open |
 | `crowded-alarm` | 10500065 | 190 far dampers whose frames collide need a longer deadline, as their alarm says. | Open |
 | `outage` | 61500014 | [A colliding cell near its limit works off its backlog slowly.](collisions-collapse-a-cell.md#still-open) | Open |
+| `outage` | 131001150, and once 311030089 | The first has far links, collisions and bursts. For 20 s after the coordinators returned, most rounds ran to their deadlines, as in the row above. The second no longer fails, and was not traced. | Open |

@@ -84,7 +84,7 @@ And a `safety` stage's acknowledgement waited up to 120 ms, to let its transacti
 | **The same, and held devices nap** while no commit can come (`HeldNaps`) | 71 / 310 / 349, 1,139 | 186 / 435 / 487, 2,235 |
 | The gateway, within its cell | 71 / 312 / 354, 1,145 | 167 / 396 / 444, 2,208 |
 
-Naps of 8 ms gained nothing on the campus, so only those of 15 ms or more are offered. They end within 100 ms, since a new command waits for that.
+Naps of 8 ms gained nothing on the campus, so only those of 15 ms or more were offered, until [they were made longer](tuning-the-ordered-campus.md). They end within 100 ms, since a new command waits for that.
 
 **The leader's release was kept.** The gateway's saves a round trip and a log write. That is nothing on this campus, should be about 11 ms a stage on real processes, and is 20 to 60 ms of a clinic's figures. But it cannot keep the promises:
 

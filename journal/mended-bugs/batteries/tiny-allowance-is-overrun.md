@@ -14,3 +14,9 @@ and one that dies while it seeks devices that have no receiver. The meter gave i
 
 Once a report has had to be repeated and the lock is a second old, the listening counts with the reports, as it does with no lock or only an offer. That saves no charge, since the device would listen just the same,
 but an outage no longer empties the account of transactions. `TinyAllowanceTest` holds.
+
+## Two seeds that were the check's fault
+
+Seeds 31100567 and 131004989 failed `battery-bound` with 4.9 and 6.8 days of a tiny allowance, against three. In the first, a sensor waited under its lock for a slow log, round after round. In the second, two rules
+chased each other on one actuator. I looked for a leak in the rationing. But both had commits of small rules on conditions, which the table allows sixteen days. An edit had added those rules, and the check
+knew only the scenario's own. It now judges an added rule by its text, and `SmallRulesBatteryTest` has the case.
