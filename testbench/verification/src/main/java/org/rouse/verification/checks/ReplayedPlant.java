@@ -3,6 +3,7 @@ package org.rouse.verification.checks;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import org.rouse.verification.history.BagHistory;
 import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
+import org.rouse.verification.history.Times;
 
 /** A run's outputs, each played when it is first asked for, and what the manual says must stop a command to one. */
 final class ReplayedPlant {
@@ -125,18 +127,25 @@ final class ReplayedPlant {
 
     /** The first write to the op's place that carried it out, or that was decided after it. */
     BagHistory.@Nullable Use settler(Commit origin, RecordedOp promised) {
-        List<BagHistory.Use> later = outputOf(promised).writes().stream()
+        List<BagHistory.Use> writes = outputOf(promised).writes();
+        int first = Times.countUpTo(writes, use -> use.commit().index(), origin.index() - 1);
+        Iterator<BagHistory.Use> later = writes.subList(first, writes.size()).stream()
                 .filter(use -> ReplayedPlant.shareAPlace(use.op(), promised))
                 .filter(use -> !Owners.TIME_IS_UP.equals(use.commit().attempt().rule()))
                 .filter(use -> use.commit().origin().equals(origin)
                         ? use.commit().stage() == promised.stage()
                                 || use.commit().stage() == RecordedOp.OWED + promised.stage()
                         : history.surelyBefore(origin, use.commit().origin()))
-                .toList();
-        return later.stream()
-                .takeWhile(use -> use.commit().equals(later.get(0).commit()))
-                .reduce((earlier, last) -> last)
-                .orElse(null);
+                .iterator();
+        BagHistory.Use settler = null;
+        while (later.hasNext()) {
+            BagHistory.Use use = later.next();
+            if (settler != null && !use.commit().equals(settler.commit())) {
+                break;
+            }
+            settler = use;
+        }
+        return settler;
     }
 
     boolean isExempt(Commit commit, Interlock interlock) {
