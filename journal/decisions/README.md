@@ -113,6 +113,7 @@
 - [A time is measured, or unknown](replication/measured-time.md)
 - [How much of MicroRaft is used](replication/microraft-adapter.md)
 - [New epochs, backups and replaced devices](replication/new-epochs-and-backups.md)
+- [A starved node still hands over at once](replication/patient-heirs.md)
 - [Rejoining and recovery are one quorum rule](replication/rejoin-and-recovery.md)
 - [One plain log for each node](replication/replication-log.md)
 - [Rolling only from 0.3.0](replication/rolling-only-from-0.3.0.md)

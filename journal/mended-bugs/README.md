@@ -570,7 +570,6 @@
 - [Following a large bag ran coordinators out of memory](replication-and-overload/following-a-large-bag-kills-coordinators.md)
 - [A new building waited for a founder that died as it was placed](replication-and-overload/founder-dies-before-its-shard-begins.md)
 - [A full disk was taken for a damaged one](replication-and-overload/full-disk-advice.md)
-- [Hand-overs fed on each other](replication-and-overload/hand-overs-feed-on-each-other.md)
 - [A coordinator with a hung disk counted as a spare](replication-and-overload/hung-disk-counts-as-spare.md)
 - [A node with a hung disk hid a new building](replication-and-overload/hung-disk-node-hides-a-new-building.md)
 - [A late message made a node deaf to a peer](replication-and-overload/late-message-deafens-node.md)

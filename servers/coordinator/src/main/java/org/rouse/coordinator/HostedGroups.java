@@ -116,7 +116,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
         });
         work = new WorkReports(disk, resources.standIn(), testimony::noteWork);
         peers = new NodeHeartbeats(
-                resources.standIn(), resources.loops(), resources.processTime(), transport, work, this);
+                resources.standIn(), resources.loops(), resources.machineUs(), transport, work, this);
         reach = new SiteReach(self(), peers, loop);
         shared = new Group.Node(
                 transport,

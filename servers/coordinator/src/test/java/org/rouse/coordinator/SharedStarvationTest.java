@@ -73,34 +73,6 @@ class SharedStarvationTest {
         assertThat(starveWhoeverLeads(cluster, 3, 6)).isPositive();
     }
 
-    @Test
-    void aBusyLeaderThatHasSettledHandsOverAtOnce() {
-        TestCluster cluster = started(3);
-        int busy = leader(cluster);
-        cluster.spareLoop(busy).cores = 0.7;
-        cluster.clock.advance(30 * SECOND_US);
-
-        starve(cluster, busy, LAG_US);
-        cluster.runUntil(() -> leader(cluster) != busy, 2);
-    }
-
-    @Test
-    void anHeirThatIsBehindWithItsTakeOverKeepsTheBuildingUnlessThatLasts() {
-        TestCluster cluster = started(3);
-        List.of(1, 2, 3).forEach(node -> cluster.spareLoop(node).cores = 0.2);
-        int first = steadyLeader(cluster);
-        starve(cluster, first, LAG_US);
-        cluster.runUntil(() -> leader(cluster) != first, 2);
-        starve(cluster, first, 0);
-
-        int heir = leader(cluster);
-        cluster.spareLoop(heir).cores = 1.2;
-        starve(cluster, heir, LAG_US);
-        cluster.clock.advance(8 * SECOND_US);
-        assertThat(leader(cluster)).isEqualTo(heir);
-        cluster.runUntil(() -> leader(cluster) != heir, 6);
-    }
-
     private static int starveWhoeverLeads(TestCluster cluster, int nodes, int seconds) {
         int changes = 0;
         for (int step = 0; step < 10 * seconds; step++) {

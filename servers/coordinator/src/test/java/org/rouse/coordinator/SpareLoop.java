@@ -11,23 +11,12 @@ final class SpareLoop implements Loop {
     /** Whether it is behind for want of a processor. Otherwise it is full of its own work. */
     boolean starved;
 
-    /** How many the node's whole process is using. */
-    double cores;
-
     private final Loop life;
     private final ArrayDeque<Runnable> due = new ArrayDeque<>();
     private boolean hung;
-    private long usedUs;
-    private long countedUs;
 
     SpareLoop(Loop life) {
         this.life = life;
-    }
-
-    long processUsedUs() {
-        usedUs += (long) (cores * (nowUs() - countedUs));
-        countedUs = nowUs();
-        return usedUs;
     }
 
     void hang() {

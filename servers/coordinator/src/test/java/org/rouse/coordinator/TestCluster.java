@@ -21,7 +21,6 @@ import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.rouse.coordinator.peers.ProcessTime;
 import org.rouse.coordinator.proto.Gossip;
 import org.rouse.messages.Release;
 import org.rouse.messages.proto.Decision;
@@ -226,7 +225,7 @@ final class TestCluster {
                 disk(number),
                 random.split(),
                 heapBytes,
-                new ProcessTime(spareLoop(number)::processUsedUs, 4));
+                () -> 0);
         nodes.put(
                 number,
                 CoordinatorNode.start(

@@ -118,7 +118,7 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
                         settings.rigging().around(disk),
                         Threads.freshRandom(),
                         Runtime.getRuntime().maxMemory(),
-                        Threads.processTime()),
+                        Threads::machineUs),
                 listener);
         FIRST_NODE.complete(node);
         ApiServer api = ApiServer.start(node, settings.api(), credentials);

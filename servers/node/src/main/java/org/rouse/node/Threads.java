@@ -13,7 +13,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.UnaryOperator;
-import org.rouse.coordinator.peers.ProcessTime;
 import org.rouse.network.Network;
 import org.rouse.network.ThreadLoop;
 import org.rouse.network.UdpPort;
@@ -37,17 +36,15 @@ public final class Threads implements AutoCloseable {
         return Runtime.getRuntime().availableProcessors();
     }
 
-    static ProcessTime processTime() {
-        return new ProcessTime(Threads::usedUs, CORES_AT_START);
-    }
-
-    private static long usedUs() {
+    /** The processor time that this process has used, for each core. */
+    static long machineUs() {
         return ProcessHandle.current()
                         .info()
                         .totalCpuDuration()
                         .orElse(Duration.ZERO)
                         .toNanos()
-                / 1_000;
+                / 1_000
+                / CORES_AT_START;
     }
 
     /** Boot nonces and session numbers come from it, so no two starts may share a seed. */

@@ -47,11 +47,6 @@ final class FailedHandovers {
         }
     }
 
-    /** When it was last given something more to lead. */
-    long tookOverUs() {
-        return tookOverUs;
-    }
-
     void beginsRest(long nowUs) {
         handedOverUs = leads > 0 && nowUs >= warmUs ? nowUs : handedOverUs;
     }

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.platform.Delays;
 import org.rouse.platform.Loop;
@@ -43,12 +44,6 @@ final class LeaderEligibility {
     /** A node that starts with data replays its logs and works off their backlog on code that is not yet compiled, as would its heir. */
     private static final long COLD_FOR_US = 20_000_000;
 
-    /**
-     * How long an heir is behind, for each core that it uses. On a shared machine that passes for starvation, and the buildings would go round.
-     * See journal/mended-bugs/replication-and-overload/hand-overs-feed-on-each-other.md.
-     */
-    private static final long TAKE_OVER_US_A_CORE = 10_000_000;
-
     private static final long SHARE_OVER_US = 250_000;
     private static final int SHARES_AVERAGED = 8;
 
@@ -58,7 +53,7 @@ final class LeaderEligibility {
     private static final double NEARLY_IDLE = 0.1;
 
     private final Transport transport;
-    private final ProcessTime processTime;
+    private final LongSupplier machineUs;
     private final List<LoopWatch> loops;
     private final FailedHandovers handovers = new FailedHandovers();
     private volatile boolean reluctant;
@@ -85,8 +80,8 @@ final class LeaderEligibility {
         STARVED
     }
 
-    LeaderEligibility(Transport transport, List<Loop> loops, ProcessTime processTime, Runnable starvedNow) {
-        this.processTime = processTime;
+    LeaderEligibility(Transport transport, List<Loop> loops, LongSupplier machineUs, Runnable starvedNow) {
+        this.machineUs = machineUs;
         this.transport = transport;
         this.loops = loops.stream()
                 .distinct()
@@ -99,7 +94,7 @@ final class LeaderEligibility {
         handovers.start(nowUs);
         nearUs = nowUs;
         measuredUs = nowUs;
-        measuredMachineUs = machineUs();
+        measuredMachineUs = machineUs.getAsLong();
         loops.forEach(LoopWatch::start);
     }
 
@@ -167,19 +162,10 @@ final class LeaderEligibility {
                 .orElse(0);
     }
 
-    private long machineUs() {
-        return processTime.usedUs().getAsLong() / processTime.cores();
-    }
-
-    /** How long this node may be behind after a take-over. */
-    private long takeOverUs() {
-        return Math.min(COLD_FOR_US, (long) (busy * processTime.cores() * TAKE_OVER_US_A_CORE));
-    }
-
     /** For as long as the loops' samples may still show it. */
     private boolean hadOwnWork(long nowUs) {
         if (nowUs - measuredUs >= SHARE_OVER_US) {
-            long usedUs = machineUs() - measuredMachineUs;
+            long usedUs = machineUs.getAsLong() - measuredMachineUs;
             ownWorkUs = usedUs > OWN_WORK_SHARE * (nowUs - measuredUs) ? nowUs : ownWorkUs;
             busy += ((double) usedUs / (nowUs - measuredUs) - busy) / SHARES_AVERAGED;
             measuredUs = nowUs;
@@ -197,9 +183,8 @@ final class LeaderEligibility {
                 .filter(beat -> !beat.getLagging() && beat.getMeanWaitMs() * 1_000L * TIMES_PROMPTER <= waitUs)
                 .filter(beat -> !handovers.isNoBetter(beat, nowUs))
                 .count();
-        boolean settles = leads && nowUs >= restEndsUs && nowUs - handovers.tookOverUs() < takeOverUs();
         // When a shortage of all ends, those that have the least to catch up on seem fit first.
-        if (starved && !settles && !areAllStarved(nowUs) && fit > 0 && 2 * fit >= others.size()) {
+        if (starved && !areAllStarved(nowUs) && fit > 0 && 2 * fit >= others.size()) {
             if (nowUs >= restEndsUs && leads) {
                 handovers.beginsRest(nowUs);
                 restUs = nowUs - restEndsUs < restUs ? Math.min(2 * restUs, LONGEST_REST_US) : FIRST_REST_US;

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.proto.Directory;
@@ -140,14 +141,14 @@ public final class NodeHeartbeats {
     public NodeHeartbeats(
             Loop loop,
             List<Loop> loops,
-            ProcessTime processTime,
+            LongSupplier machineUs,
             GuardedTransport transport,
             WorkReports work,
             Node node) {
         this.work = work;
         this.transport = transport;
         this.loop = loop;
-        fitness = new LeaderEligibility(transport, loops, processTime, this::announce);
+        fitness = new LeaderEligibility(transport, loops, machineUs, this::announce);
         this.node = node;
         self = transport.self();
         hub = new HeartbeatHub(self, loop.wallUs() ^ ((long) self.hashCode() << Integer.SIZE));
