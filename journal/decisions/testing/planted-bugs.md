@@ -244,6 +244,10 @@ For that, an entry may edit several classes.
 - `gateway/last-voter-is-forgotten`. The members of a crowd are also called when their commit first comes. It took a loss of 25% to show even both edits, in one crowd of five.
 - `matches/resume-forgets-a-debt`. Three places restore the debt, and the test passed with either of two pairs gone.
 
+**Later changes.** Entries that were new or whose class had changed were run again: 133 at `c7d5a3ea4`, and 58 at `aa89a4b94`. The others were not, though what they rest on had changed too.
+One survived, `progress/frozen-gateway-only-calls`, and is the fourth to be widened. `Air.learnsOfCallsTooLate` now also holds for a gateway that is behind, and `OutcomeSender.MOST_LAPSES` then made no
+difference in 11 mixes of late timers and late reports. It may be dead too.
+
 Seven bugs are caught by a test's own time limit, as when an answer never comes.
 
 **The runner.** One failing control used to stop the whole run. Now only its own bugs are `NOT TRIED`. Running each control when it was first needed was worse: jobs stood idle behind a long one, so they
