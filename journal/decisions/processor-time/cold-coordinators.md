@@ -71,3 +71,16 @@ After a restart the same steps took 2.1 to 3.5 s, since that code had never run.
 | Rosters before the rules' first look | Not built. It would overlap some 60 ms with the gateways' work, but the matches that the last leader left must be seen before anything can end them. |
 
 Where work is free the gap is 99 to 142 ms. A fully compiled take-over adds 25 ms, before any gateway has read its roster. So 150 ms needs a follower that keeps its triggers built, and no option or warm-up reaches it.
+
+## Many buildings cost more than in 0.4.1
+
+On a quiet machine, 1,500 ideal cells at 5,000 firings a second took 7.2 cores against 5.8, and fell behind sooner. The suspects were [the lanes and the kept threads](node-time.md#kept).
+So each node of a site of 1,260 cells ran another build, and the builds moved round for a second run. These are the last 15 s: milliseconds a second of the reactor and the lanes together, and how often the node's threads were scheduled.
+
+| | as it is | no lanes | no kept threads |
+|---|---|---|---|
+| 2,500 a second | 932; 4,200 | 833; 2,300 | 892; 4,300 |
+| 3,200 a second, which the shared cores did not carry | 902; 3,600 | 855; 2,200 | 903; 2,800 |
+
+So the lanes cost 5 to 12% of that time and most of the further wakes, and the kept threads 0 to 4%. That explains half of the loss at most. Lanes go by connections, though a node of many buildings leads only a third of its cells.
+**Nothing was changed,** since the run that was to show whether one large building needs its lanes ran out of time. Raising `SocketLanes.CONNECTIONS_A_LANE` above 1,500 and timing both sites on a quiet machine is next.
