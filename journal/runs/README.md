@@ -10,6 +10,7 @@
 - [Trying to break the intake and the node's threads](breaking-the-intake.md)
 - [An attempt to break the latch, and a second look at three limits](breaking-the-latch.md)
 - [Breaking the shard's new records](breaking-the-shards-records.md)
+- [A second reading of the tests that changed before 0.5.0](changed-tests-before-0.5.0.md)
 - [A review of the tests that changed with held stages and failing plant](changed-tests-of-stages-and-plant.md)
 - [A second review of changed tests](changed-tests-reviewed-again.md)
 - [Are the tests that 0.5.0 changed as strict as before?](changed-tests-reviewed.md)
@@ -24,6 +25,7 @@
 - [The first hunt and fixes after 0.4.0](hunt-after-0.4.0.md)
 - [The last hunt before 0.4.1](last-hunt-before-0.4.1.md)
 - [Is the check of latches as strict as the old one?](latch-check-confirmed.md)
+- [The promise check of 0.5.0](promise-check-of-0.5.0.md)
 - [The shard's records, the first bad days, and the chip](records-bad-days-and-the-chip.md)
 - [The second hunt and fixes after 0.4.0](second-hunt-after-0.4.0.md)
 - [Held stages, failing plant, and the shard's speed](stages-plant-and-speed.md)

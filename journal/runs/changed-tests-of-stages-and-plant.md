@@ -56,7 +56,7 @@ Every test and check that was changed or deleted between `8821893f4` and `5d63a7
 - A device that is spent at the end of a run excuses its rules from the start.
 - An upgraded run that never reaches version 6 is never judged on the order across rules.
 - Proofs and the options for early events changed the meaning of many old seeds of `soak`, `--rooms` and `--plant`. No failure was the reason.
-- Nobody else has read the tightenings above, or the one line by which `TestAgreesWithSimTest` no longer expects a firing of the shard's own chores.
+- The tightenings above have since had [a second reader](changed-tests-before-0.5.0.md).
 
 ## Read afterward, by another reader
 
