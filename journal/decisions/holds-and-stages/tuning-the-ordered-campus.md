@@ -62,6 +62,18 @@ Seeds 41 to 48, all `--ordered`. A rule with no stage has no awaited acknowledge
 | Frames collide | 119 / 741, 2,316 | 120 / 760, 2,279 |
 | The same, on seeds 49 to 60 | 109 / 788, 2,099 | 108 / 691, 2,072 |
 
+## Against 0.4.1
+
+Twelve new sites of 21 cells and 40 s, with three coordinators: `benchmarks/radio --first-seed 750001 --only '^(ordered|peak)$'`. This code's runs shared one JVM. Every run kept every promise.
+
+| | 0.4.1 | now | target |
+|---|---|---|---|
+| Ordered: p50 / p99 / `purge` at the median site, ms | 87 / 482 / 547 | 72 / **298** / 334 | 80 / 280 / 340 |
+| Ordered: µC a firing | 1,228 | **1,109** | 1,100 |
+| Plain: p50 / p99, µC | 62 / 229, 931 | 62 / 229, 931 | no worse |
+
+The targets are for real processes, which have added about 17 ms to the median and 120 µC. So none of the ordered ones counts as met. The table's other rows were not played again.
+
 ## Where the limit is
 
 The plain peak's own p99 is 236 ms on such sites, and a lab three hops out needs an acknowledgement and a second commit after that, each over a path that loses half of its frames.

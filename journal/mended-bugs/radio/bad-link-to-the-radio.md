@@ -33,7 +33,7 @@ Ten commands to two actuators one hop out, in a cell with no backup. Each cell o
 | 30% | 240, 0 | 240, 0 | 100, 12 | 240, 0 |
 | 60% | 192, 22 | 240, 0 | 33, 3 | 238, 0 |
 
-On 40 other seeds, three hops out with 20% loss a hop, no run broke a promise at 60 ms, 300 ms, 10% or 60%.
+On 40 other seeds, three hops out with 20% loss a hop, no run broke a promise at 60 ms, 300 ms, 10% or 60%. The eleven seeds that were played again keep their time limits, and 400 new ones of `--plant` kept every promise.
 
 **Cost.** None on a sound link. On a slow one, the tries for a window go on for the whole round trip. A busy cell of such devices was not measured, and will need its backup.
 
