@@ -61,6 +61,9 @@ told the shard. A timer would have mended that, and left the cost of a period. S
 
 131503705 (`starved`) and the seeds that failed `slow-recovery` are untraced.
 
+After all these fixes, 1,000 new seeds of `--plant` from 413900000 failed no check of safety or truth. One, 413900925, showed a part as applied after 5.3 s, and is untraced.
+Each sweep of 12,300 seeds has found new wrong answers, ten or so in the first and five in the second, so a third probably would too.
+
 ## The scripts that reproduced wrong answers in 0.4.1
 
 At `dcab09951`, on real processes, 16 of the 17 pass: `lone-old-disk-serves-a-moved-building`, `rd-passes-a-held-output`, `second-call-raises-no-alarm`,

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.rouse.cli.asking.ClusterOptions;
 import org.rouse.cli.bags.GetCommand;
 import org.rouse.cli.bags.HoldsCommand;
@@ -78,6 +79,7 @@ import org.rouse.site.SiteMistakes;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -246,13 +248,16 @@ public final class Main {
     }
 
     private static void noteAnOlderCluster(RejectedException refusal, CommandLine command) {
-        for (Object mixin : command.getMixins().values()) {
-            RouseClient client = mixin instanceof ClusterOptions cluster ? cluster.lastClient() : null;
-            String note = client == null ? null : OutdatedCluster.noteOn(refusal, client);
-            if (note != null) {
-                Terminal.report(command, note);
-            }
-        }
+        clientsOf(command.getCommandSpec())
+                .flatMap(client -> Stream.ofNullable(OutdatedCluster.noteOn(refusal, client)))
+                .findFirst()
+                .ifPresent(note -> Terminal.report(command, note));
+    }
+
+    private static Stream<RouseClient> clientsOf(CommandSpec options) {
+        return options.userObject() instanceof ClusterOptions cluster
+                ? Stream.ofNullable(cluster.lastClient())
+                : options.mixins().values().stream().flatMap(Main::clientsOf);
     }
 
     private static int explain(Exception thrown, CommandLine command) throws Exception {
