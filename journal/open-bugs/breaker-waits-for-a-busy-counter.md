@@ -20,6 +20,6 @@ and the last thing that they met.
 | Every device on mains, so that no breaker opens | 10.5 | 1.2 | 0.9 |
 | 0.4.1, under its own check, which resets no latches | 7.5 | 11.8 | 1.1 |
 
-So the breaker accounts for the waits after an outage. One run each does not tell whether it has got worse since 0.4.1. The far links are mostly [then-falls-behind](then-falls-behind.md).
+So the breaker accounts for the waits after an outage. 0.4.1 also fails through the four outages, once: 76 of 85 presses in time, and a p99 of 210 s. That is milder, but its cores were seldom full and its load differs, so whether this has got worse is unknown. The far links are mostly [then-falls-behind](then-falls-behind.md).
 
 **Not tried.** A rule whose breaker is open could take the counter before it wakes anybody, and would then need no calm at all. It has no test in simulation.

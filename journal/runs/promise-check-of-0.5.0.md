@@ -43,6 +43,7 @@ The order of its decisions comes from the history, which is compared with each c
 | `b22c57533` | CI's, by the check as it was before the wing | 1 | 100% | 54 of 54 |
 | `b22c57533` | CI's | 1 | 61% | 65 of 65 |
 | `b22c57533` | `--upgrade-from` 0.4.1 `--mixed` | 68302 | 71% | **64 of 65**: `rejoins-in-time` |
+| 0.4.1 | By its own check: `--seconds 5`, and the last seven lasting faults of `--long` | 68103 | 1% | **50 of 51**: `keeps-serving` |
 
 `interlock-abroad` ran three times, twice with two clients, and its failure of `enough-commits` did not recur.
 
