@@ -2,6 +2,7 @@
 
 `journal/index` writes this page.
 
+- [An hour at the peak, on real processes](an-hour-at-the-peak.md)
 - [Which of the checks' excuses the promises allow](audit-of-excuses.md)
 - [The nine scripts of bad days](bad-days-scripts.md)
 - [Trying to break proofs, `if able`, out of service, early events and labels](breaking-failing-plant.md)

@@ -72,3 +72,10 @@ At `dcab09951`, on real processes, 16 of the 17 pass: `lone-old-disk-serves-a-mo
 `modbus-name-lookup-silences-all`, `bacnet-renewed-write-is-dropped`, `suspended-gateway-overruns-a-hold`, `suspended-gateway-trusts-an-old-report` and
 `cell-stays-on-its-backup`. [`wipe-drops-logged-events`](../mended-bugs/radio/wipe-drops-logged-events.md) stops in its set-up as before, since it waits for a
 `safety` put to supersede a press. So nothing has regressed.
+
+## A third sweep: the order of stages
+
+`--plant` 413700730 failed `then-order`, and the check was wrong. A `safety` put superseded a stage's command with the same value, the next stage rightly ran, and a later proof then failed.
+The check took every command of a course that was given up for never done. It now judges one that is recorded as superseded like any other. `PlantSeedsTest.aStageGoesOnPastASupersededCommandThoughALaterProofFails` failed under the old check.
+
+The seeds of matches from the first sweep were mended twice, independently and in nearly the same way. The version that was kept passes the seven directed tests of the other.

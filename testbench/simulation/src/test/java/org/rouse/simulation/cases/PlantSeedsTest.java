@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.DeviceLine;
+import org.rouse.rules.Priority;
 
 /** What seeds of {@code soak --plant} have found, each cut down to its cause. A single quote stands for a double one. */
 class PlantSeedsTest {
@@ -35,6 +36,25 @@ class PlantSeedsTest {
                 .play(90);
 
         assertThat(played.moves("a/gas")).containsExactly(0L);
+    }
+
+    @Test
+    void aStageGoesOnPastASupersededCommandThoughALaterProofFails() {
+        Played played = new Stage(folder)
+                .device("a/gas", "sensor", "0")
+                .device("a/flow", "sensor", "0")
+                .actuators("a/valve", "a/pump", "a/fan", "a/damper")
+                .rules(
+                        lines(
+                                "rule r; when; rd a/gas ('v', 1); do; put a/valve ('v', 1); then; put a/pump ('v', 0); put a/fan ('v', 1);"
+                                        + " then when rd a/flow ('v', 0) within 6s; put a/damper ('v', 1); then when rd a/flow ('v', 1) within 2s; put a/damper ('v', 2); else; put a/fan ('v', 3); end"))
+                .sample(10_000, "a/gas", 1, "")
+                .fault("when: decided r, do: jam, target: device a/valve, for: 3s")
+                .request(11_500, "stop", Priority.SAFETY, lines("put a/pump ('v', 0)"))
+                .play(60);
+
+        assertThat(played.moves("a/fan")).containsExactly(1L, 3L);
+        assertThat(played.moves("a/damper")).containsExactly(1L);
     }
 
     @ParameterizedTest

@@ -150,7 +150,9 @@ final class ThenOrder {
                         .findFirst()
                         .orElse(null);
                 unclaimed.remove(carried);
-                boolean isGivenUp = carried == null && commit.course().givenUpUs(stage) < Spans.FOREVER_US;
+                boolean isGivenUp = carried == null
+                        && commit.course().givenUpUs(stage) < Spans.FOREVER_US
+                        && !isToldSuperseded(commit, op);
                 fates.add(new Fate(op, carried, isGivenUp ? null : superseder(commit, op, carried)));
             }
         }
@@ -281,6 +283,11 @@ final class ThenOrder {
                                 && place(later).equals(place(op)));
     }
 
+    private boolean isToldSuperseded(Commit commit, RecordedOp op) {
+        return failuresOf(commit, op)
+                .anyMatch(told -> SUPERSEDED.equals(told.reason()) && op.bag().equals(told.bag()));
+    }
+
     private void judgeSuperseded(Commit commit, RecordedOp op, Write superseder, @Nullable Write carried) {
         Attempt later = superseder.commit.attempt();
         if (carried != null) {
@@ -299,9 +306,7 @@ final class ThenOrder {
         }
         if (carried == null
                 && history.outages().ofShards().longestGapUs(later.decidedUs(), history.endUs()) > PATIENCE_US
-                && failuresOf(commit, op)
-                        .noneMatch(told ->
-                                SUPERSEDED.equals(told.reason()) && op.bag().equals(told.bag()))) {
+                && !isToldSuperseded(commit, op)) {
             findings.add(
                     "a part on " + op.bag() + " was superseded, and that is not recorded", commit.attempt(), later);
         }
