@@ -79,3 +79,16 @@ At `dcab09951`, on real processes, 16 of the 17 pass: `lone-old-disk-serves-a-mo
 The check took every command of a course that was given up for never done. It now judges one that is recorded as superseded like any other. `PlantSeedsTest.aStageGoesOnPastASupersededCommandThoughALaterProofFails` failed under the old check.
 
 The seeds of matches from the first sweep were mended twice, independently and in nearly the same way. The version that was kept passes the seven directed tests of the other.
+
+## A third sweep: absent devices
+
+Three seeds of `--plant` were traced. In none was the system wrong, and no product code changed.
+
+| seed | check | cause | change |
+|---|---|---|---|
+| 413701737 | `true-absence`, `out-of-service`, `true-health` | The record was wrong. Two orders waited out a pause of all coordinators, so the damper left service and came back in one instant. The replicas wrote `ok`, `out-of-service`, `ok`, and the merge kept each line where it first stood. A rule read the last `ok`, and the bag `health` ended with it. | The merge keeps a health where it last stood. No check changed. |
+| 413700747 | `proofs` | The damper was jammed, was left out, and never heard of its number. At a call for another transaction 13 s later it voted unasked under that number, and was freed in 3 ms. The check counted the lock from the commit. | A left-out device's lock counts from when it was taken, with the same limit. |
+| 113701806 | `no-bag-blocked` | A `safety` commit's stage was superseded, so its next stage waited 47 s for somebody to acknowledge `dropped`. That stage owed the damper a put, which no lower put may pass. The manual says both. | The devices that its later stages owe a put count as held until that acknowledgement. One that never comes excuses nothing. |
+
+The order with `"accepted":false` misled at first. Every order has such a line as it is sent, and both of these were accepted later.
+`RecordTest`, `WaitsForProofsTest` and `BlockedBagsTest` each have a new case that fails on the old build. The last two also have spoiled histories, which the new checks still catch.

@@ -1,6 +1,7 @@
 package org.rouse.record;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -125,7 +126,9 @@ public final class RecordMerge {
         } else if (line instanceof RecordLine.Acknowledged acknowledged) {
             acknowledgements.merge(acknowledged.at(0), acknowledged.atUs() + offsetUs, Math::min);
         } else if (line instanceof RecordLine.Health health) {
-            healths.merge(health, health.atUs() + offsetUs, Math::min);
+            // A health can end and return in one instant. Moving it to the end leaves the log's last word last.
+            long atUs = health.atUs() + offsetUs;
+            healths.put(health, Math.min(atUs, requireNonNullElse(healths.remove(health), atUs)));
         } else if (line instanceof RecordLine.StaleVote
                 || line instanceof RecordLine.Withheld
                 || line instanceof RecordLine.AddedRules

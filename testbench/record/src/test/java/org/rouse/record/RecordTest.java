@@ -9,8 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -32,6 +35,20 @@ class RecordTest {
                 .containsExactly(DeviceLine.lock(700, "d", 4).joined(0, "b.1.1"));
         assertThat(record.uncertaintyUs()).isEqualTo(60);
         assertThat(record.extras()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ok, out-of-service", "out-of-service, ok"})
+    void aHealthThatEndsAndReturnsInOneInstantHasTheLastWord(String lasting, String brief) {
+        List<RecordLine> replica = Stream.of(lasting, brief, brief, lasting)
+                .<RecordLine>map(state -> new RecordLine.Health(2_000_000, "d", state, false))
+                .toList();
+
+        RunRecord record = RecordMerge.merge(List.of(replica, replica, List.of(RUN)));
+
+        assertThat(record.extras(RecordLine.Health.class))
+                .extracting(RecordLine.Health::state)
+                .containsExactly(brief, lasting);
     }
 
     @Test

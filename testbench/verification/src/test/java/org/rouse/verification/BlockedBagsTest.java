@@ -6,8 +6,12 @@ import static org.rouse.verification.Story.TOKENS;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.record.Attempt;
 import org.rouse.record.Outcome;
+import org.rouse.record.RecordLine;
+import org.rouse.rules.Priority;
 import org.rouse.verification.checks.Check;
 
 class BlockedBagsTest {
@@ -66,6 +70,26 @@ class BlockedBagsTest {
     @Test
     void aNarrowRequestThatIsTurnedAwayAtOnceCounts() {
         fail(NARROW, 5_000, "deadline", 10, 20, 30, 45).breaks(Check.NO_BAG_BLOCKED, "turned 4 attempts away");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SAFETY, 1, 90, true", "NORMAL, 1, 90, false", "SAFETY, 2, 90, false", "SAFETY, 1, 45, false"})
+    void aSafetyPutKeepsItsDeviceUntilTheLossOfAStageAboveIsAcknowledged(
+            Priority priority, int lostStage, int acknowledgedS, boolean isLegal) {
+        PlantStory plant = new PlantStory("rule lesser; when; rd a/s ('v', 1); do; put a/damper ('v', 2); end");
+        String txn = plant.client(
+                        1_000,
+                        priority,
+                        "put a/valve ('v', 1); then; put a/fan ('v', 1); then; put a/fan ('v', 2); put a/damper ('v', 1)")
+                .txn();
+        plant.aborts(2_000, null, new Attempt.Stage(txn, lostStage), "superseded", "a/fan");
+        plant.story.line(new RecordLine.Acknowledged(
+                Story.us(acknowledgedS * 1_000), "a", 1, "dropped", "a/fan", "of its part of " + txn + ", a put", 1));
+        for (int ms : List.of(50_000, 70_000, 85_000)) {
+            plant.aborts(ms, "lesser", null, "deadline", "a/damper");
+        }
+
+        plant.judge(isLegal, Check.NO_BAG_BLOCKED, "a/damper turned 3 attempts away");
     }
 
     private Story fail(String reason, int... atSeconds) {

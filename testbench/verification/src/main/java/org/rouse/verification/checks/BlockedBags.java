@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
@@ -44,6 +43,7 @@ final class BlockedBags {
     private final History history;
     private final Findings findings;
     private final Spans outages;
+    private final DroppedParts dropped;
     private final Map<String, Set<String>> bagsByKey = new HashMap<>();
     private final Map<String, List<Attempt>> turnedAway = new LinkedHashMap<>();
     private final Map<String, Long> promisedUntilUs = new HashMap<>();
@@ -52,6 +52,7 @@ final class BlockedBags {
         this.history = history;
         this.findings = findings;
         outages = history.outages().preventing(history.devices());
+        dropped = new DroppedParts(history);
     }
 
     static void check(History history, Findings findings) {
@@ -76,10 +77,10 @@ final class BlockedBags {
     private void follow(Attempt attempt) {
         for (RecordedOp op : attempt.ops()) {
             if (op.stage() > 0) {
-                promisedUntilUs.put(op.bag(), attempt.decidedUs() + TimeBounds.LOCK_US);
+                promisedUntilUs.merge(op.bag(), attempt.decidedUs() + TimeBounds.LOCK_US, Math::max);
             }
         }
-        keptBySafety(attempt).forEach(bag -> promisedUntilUs.put(bag, attempt.decidedUs() + TimeBounds.LOCK_US));
+        keepForSafety(attempt);
         if (ranOutOfTime(attempt)
                 && wasRefusedAsTooWide(attempt, bagsOf(attempt).size())) {
             return;
@@ -94,16 +95,34 @@ final class BlockedBags {
         }
     }
 
-    /** The devices that a refused stage of a {@code safety} commit owes a put. No lesser put may take its place. */
-    private Stream<String> keptBySafety(Attempt attempt) {
+    /**
+     * No lesser put may take the place of one that a {@code safety} commit owes. Such a put waits while a stage is being refused, or until
+     * somebody acknowledges that a stage above it was superseded.
+     */
+    private void keepForSafety(Attempt attempt) {
         Attempt.Stage follows = attempt.follows();
-        Attempt origin = follows == null || !"nok".equals(attempt.reason()) ? null : history.attempt(follows.txn());
-        return follows == null || origin == null || new Sources(history).priority(origin) != Priority.SAFETY
-                ? Stream.empty()
-                : origin.ops().stream()
-                        .filter(op -> op.verb() == RecordedOp.Verb.PUT && op.stage() >= follows.number())
-                        .map(RecordedOp::bag)
-                        .filter(bag -> history.device(bag) != null);
+        Attempt origin = follows == null ? null : history.attempt(follows.txn());
+        if (follows == null || origin == null) {
+            return;
+        }
+        if ("nok".equals(attempt.reason())) {
+            keepFromStage(origin, follows.number(), attempt.decidedUs() + TimeBounds.LOCK_US);
+        } else if ("superseded".equals(attempt.reason()) && attempt.bag() != null) {
+            long acknowledgedUs = dropped.acknowledgedUs(origin, attempt.bag(), attempt.begunUs());
+            if (acknowledgedUs < Spans.FOREVER_US) {
+                keepFromStage(origin, follows.number() + 1, acknowledgedUs);
+            }
+        }
+    }
+
+    private void keepFromStage(Attempt origin, int stage, long untilUs) {
+        if (new Sources(history).priority(origin) == Priority.SAFETY) {
+            origin.ops().stream()
+                    .filter(op -> op.verb() == RecordedOp.Verb.PUT && op.stage() >= stage)
+                    .map(RecordedOp::bag)
+                    .filter(bag -> history.device(bag) != null)
+                    .forEach(bag -> promisedUntilUs.merge(bag, untilUs, Math::max));
+        }
     }
 
     static boolean wasRefusedAsTooWide(Attempt attempt, int bags) {

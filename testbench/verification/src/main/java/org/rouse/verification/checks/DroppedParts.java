@@ -1,6 +1,7 @@
 package org.rouse.verification.checks;
 
 import java.util.regex.Pattern;
+import org.rouse.record.Attempt;
 import org.rouse.record.RecordLine;
 import org.rouse.rules.Names;
 import org.rouse.verification.history.Commit;
@@ -41,7 +42,7 @@ final class DroppedParts {
     }
 
     /** When an alarm about the commit's part on the device was first acknowledged from this time on. */
-    long acknowledgedUs(Commit commit, String device, long fromUs) {
+    long acknowledgedUs(Attempt commit, String device, long fromUs) {
         Pattern name = partOf(commit);
         return history.record().extras(RecordLine.Acknowledged.class).stream()
                 .filter(line -> line.kind().equals(KIND) && line.subject().equals(device) && line.atUs() >= fromUs)
@@ -56,11 +57,13 @@ final class DroppedParts {
         return alarms.answered(Names.building(device))
                 && alarms.ofKind(KIND).keySet().stream()
                         .noneMatch(alarm -> alarm.subject().equals(device)
-                                && partOf(commit).matcher(alarm.text()).find());
+                                && partOf(commit.attempt())
+                                        .matcher(alarm.text())
+                                        .find());
     }
 
-    private static Pattern partOf(Commit commit) {
-        return Pattern.compile("part of " + Pattern.quote(commit.attempt().txn()) + "[ ,]");
+    private static Pattern partOf(Attempt commit) {
+        return Pattern.compile("part of " + Pattern.quote(commit.txn()) + "[ ,]");
     }
 
     private static boolean isAbout(CommittedPart part, String subject, String text) {

@@ -209,7 +209,8 @@ final class ThenOrder {
     }
 
     private long acknowledgedUs(Commit commit, Write counter) {
-        return dropped.acknowledgedUs(commit, counter.op.bag(), counter.commit.decidedUs() - history.slackUs());
+        return dropped.acknowledgedUs(
+                commit.attempt(), counter.op.bag(), counter.commit.decidedUs() - history.slackUs());
     }
 
     /** Returns when the op was over. */

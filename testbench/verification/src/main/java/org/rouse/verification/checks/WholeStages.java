@@ -143,7 +143,7 @@ final class WholeStages {
                                 && line.id() == superseder.op().id());
         if (!wasApplied
                 && dropped.acknowledgedUs(
-                                followUp.origin(),
+                                followUp.origin().attempt(),
                                 promised.bag(),
                                 superseder.commit().decidedUs() - history.slackUs())
                         > dueUs) {
