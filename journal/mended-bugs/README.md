@@ -550,6 +550,7 @@
 - [A gateway's old silence left a healthy device out](radio/old-silence-leaves-a-device-out.md)
 - [A device with many tuples was listed with old ones](radio/readings-lose-points-past-32-tuples.md)
 - [A `safety` call waited for seconds while badges swamped its cell](radio/safety-call-waits-in-a-swamped-cell.md)
+- [A sensor was blamed for a slow gateway](radio/sensor-blamed-for-a-slow-gateway.md)
 - [A device with no wake-up receiver and a very short period was never reached](radio/short-wake-period-never-met.md)
 - [Reports stayed spaced for 20 s after a blackout](radio/spacing-outlasts-a-blackout.md)
 - [A torn record moved an output twice](radio/torn-record-moves-an-output-twice.md)
@@ -597,7 +598,6 @@
 - [`member add` and `apply` moved replicas to a dead coordinator](replication-and-overload/replicas-move-to-a-dead-node.md)
 - [With two coordinators and one replica, a restarted building waits for the other coordinator](replication-and-overload/restart-waits-for-the-other-of-two.md)
 - [A coordinator that had been away answered from its old directory](replication-and-overload/returning-coordinator-answers-from-old-directory.md)
-- [A sensor was blamed for a slow gateway](replication-and-overload/sensor-blamed-for-a-slow-gateway.md)
 - [service-stops-on-bad-days](replication-and-overload/service-stops-on-bad-days.md)
 - [A building added while a node was dead never started](replication-and-overload/shard-never-founded.md)
 - [A slow disk counted as a spare](replication-and-overload/slow-disk-counts-as-a-spare.md)

@@ -26,6 +26,6 @@ The tail is now reports that wait for a leader, and no longer the second stage. 
 **The machines were slower.** Hosts took over a quarter of the time of 10 machines, and up to 61%. Most of the hospitals' coordinator machines were under 30% idle, against 46% before. Coordinators used 76 cores, against 75.
 But the machines that lost no time to their hosts were busier too. So the new intake or the kept threads may do worse on four shared cores, and one run on other hosts cannot tell.
 
-**Next:** play the quarter-size system with both builds on the same machines, in turns.
+[Played in turns](health-system-in-turns.md) on the same machines, the two builds lose alike.
 
 The cluster was held for 17 minutes and cost about 115 core-hours. Seven of those minutes went on the slow check.

@@ -34,7 +34,25 @@ The coordinators used 4.1 of 32 cores, the gateways 2.6 and the simulated device
 
 ## The health system
 
-[Its latest table](health-system-with-held-stages.md) is from one run on starved machines. The tail there is reports that wait for their leader.
+A quarter of it, calm, at `e41bce76b`, in [one run](health-system-in-turns.md) with eight cores for each four hospital coordinators. All 201,266 firings were served.
+
+**With cores to spare the hospitals wait about as long as the campus does, and the clinics pay for their line.**
+
+| phase, until | p50 | p90 | p99 | last | typical | fastest 90% | slowest 1% |
+|---|---|---|---|---|---|---|---|
+| report | 18 | 48 | 105 | 563 | 21 | 22 | 72 |
+| wake | 36 | 72 | 133 | 576 | 37 | 38 | 93 |
+| vote | 24 | 67 | 145 | 618 | 27 | 27 | **123** |
+| log | 10 | 20 | 44 | 212 | 11 | 12 | 29 |
+| deliver | 15 | 44 | 88 | 1,140 | 17 | 19 | 76 |
+| then | 0 | 72 | 148 | 2,680 | 15 | 13 | **133** |
+| whole wait | **129** | 278 | **455** | 2,860 | 129 | 131 | 525 |
+| its hospitals; their limit | 103; 62 | | 331; 265 | | | | |
+| its clinics; their limit | 231; 155 | | 536; 400 | | | | |
+
+Of the slowest 1%, 80% have stages and 47% a device three hops away, against 31% and 9% of the fastest 90%. The coordinators used 21 cores, or 4.2 ms a firing.
+
+With four cores the same system loses 1 to 6% of its firings, before held stages as after. [The whole system's last table](health-system-with-held-stages.md) is from such machines, and its tail is reports that wait for their leader.
 
 ## Before held stages
 

@@ -22,3 +22,6 @@ So neither option is kept. The runs differ sixfold with one build, and show no g
 
 **What is left to try.** An heir's lag says nothing of whose fault it is, and the kernel knows: it counts how long a thread has waited for a core, and how much the host has taken. A node could report that, and so not be given
 buildings while it is short. And a building that is served well need not go back to its first choice at the peak, least of all to a node that has never led under load.
+
+**Try first: patience only after an election.** In the last run with faults, which came after this was settled, heirs that handed over at once cost 39 of the 43 lost firings, on machines that were half idle.
+Both cases of harm above were returns after a rest, where the leader before is warm and still there.
