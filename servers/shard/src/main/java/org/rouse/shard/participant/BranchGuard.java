@@ -190,8 +190,8 @@ final class BranchGuard {
         Judgment.Interlocked interlock = (Judgment.Interlocked) cause;
         interlock
                 .unheard()
-                .forEach(device ->
-                        reach.probe(requireNonNull(context.plan().devices().get(device)), branch.urgency));
+                .forEach(device -> reach.probeForAnAnswer(
+                        requireNonNull(context.plan().devices().get(device)), branch.urgency));
         for (Branch other : claimants(interlock.contested().stream())) {
             if (other.urgency != Urgency.SAFETY && !other.state.isPrepared()) {
                 stopSoon(

@@ -70,11 +70,14 @@ final class DeviceOrders {
         onceLogged(part, item);
     }
 
-    void probe(DeviceSpec device, Urgency urgency) {
+    void probe(DeviceSpec device, Urgency urgency, boolean isRoutine) {
         cells.send(
                 device,
                 ShardItem.newBuilder()
-                        .setProbe(Effort.newBuilder().setUrgency(lane(urgency)).setWidth(1)));
+                        .setProbe(Effort.newBuilder()
+                                .setUrgency(lane(urgency))
+                                .setWidth(1)
+                                .setRoutine(isRoutine)));
     }
 
     void prepareOnceLogged(NumberedPart part) {

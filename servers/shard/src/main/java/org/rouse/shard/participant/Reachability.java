@@ -252,12 +252,21 @@ final class Reachability {
                 : null;
     }
 
+    /** Seeks the device's own word. Its gateway answers for one that is attentive, unless the probe is a routine one. */
+    void probeForAnAnswer(DeviceSpec device, Urgency urgency) {
+        probe(device, urgency, isAttentive(device, 0));
+    }
+
     void probe(DeviceSpec device, Urgency urgency) {
+        probe(device, urgency, false);
+    }
+
+    private void probe(DeviceSpec device, Urgency urgency, boolean isRoutine) {
         Long lastUs = probed.get(device.getName());
         boolean joined = context.state().device(device.getName()).incarnation() > 0;
         if (joined && (lastUs == null || context.steadyUs() - lastUs >= PROBE_EVERY_US)) {
             probed.put(device.getName(), context.steadyUs());
-            orders.probe(device, urgency);
+            orders.probe(device, urgency, isRoutine);
             if (!device.getOnDemand() && cells.reaches(device) && searches.probedInVain(device, context.steadyUs())) {
                 silent(device);
             }

@@ -135,6 +135,23 @@ class PumpAndValveTest {
     }
 
     @Test
+    void aDeviceThatStaysAttentiveIsAskedWhetherItsBriefHoldHasEnded() {
+        Played played = new Stage(folder)
+                .actuators("a/valve")
+                .withoutWakeReceiver()
+                .allowanceUa(600)
+                .actuators("a/pump")
+                .rules(never(""))
+                .request(2_000, "open", 15_000, lines(OPEN + "; put a/pump ('v', 0)"))
+                .request(22_000, "dose", 15_000, lines("hold a/pump ('v', 80) for 5s"))
+                .request(45_000, "shut", 10_000, lines(SHUT))
+                .play(60);
+
+        assertThat(played.moves("a/pump")).endsWith(80L, 0L);
+        assertThat(played.result("shut").committed()).isTrue();
+    }
+
+    @Test
     void aRefusedRuleGoesAheadOnceTheValveIsOpenAndASafetyOneRaisesBlockedMeanwhile() {
         Stage stage = plant("binds fire; ")
                 .rules(rule("fire; priority safety", RUN))
