@@ -39,6 +39,39 @@ class PlantSeedsTest {
     }
 
     @Test
+    void aReleaseThatUncoversAnOlderHoldEndsAMatch() {
+        Played played = new Stage(folder)
+                .device("a/s", "sensor", "0")
+                .actuators("a/fan", "a/lamp")
+                .rules(lines("rule r; when; rd a/s ('v', 1); none a/fan ('v', > 4); do; put a/lamp ('v', 1); end"))
+                .request(2_000, "low", Priority.COMFORT, lines("hold a/fan ('v', 5)"))
+                .request(4_000, "high", Priority.MANUAL, lines("hold a/fan ('v', 2)"))
+                .sample(8_000, "a/s", 1, "")
+                .request(12_000, "uncover", Priority.MANUAL, lines("release a/fan ('v')"))
+                .request(16_000, "free", Priority.COMFORT, lines("release a/fan ('v')"))
+                .play(25);
+
+        assertThat(played.attempts("r"))
+                .filteredOn(attempt -> attempt.committed())
+                .hasSize(2);
+    }
+
+    @Test
+    void anEventThatOnlyAnActionTakesIsNotEarly() {
+        Played played = new Stage(folder)
+                .eventLasting("a/button", 120)
+                .actuators("a/fan")
+                .rules(
+                        lines(
+                                "rule r; priority safety; when; get a/button ('v', > 7); do; get a/button ('v', ?x); put a/fan ('v', ?x); end"))
+                .sample(2_000, "a/button", 3, "")
+                .sample(8_000, "a/button", 9, "")
+                .play(15);
+
+        assertThat(played.moves("a/fan")).containsExactly(3L);
+    }
+
+    @Test
     void aStageGoesOnPastASupersededCommandThoughALaterProofFails() {
         Played played = new Stage(folder)
                 .device("a/gas", "sensor", "0")

@@ -67,6 +67,10 @@ final class NoEarlyEvents {
         for (DeviceLine event : matches.eventDevice().publishes(point.name())) {
             long fromUs = history.takenUs(event) + DATED_WITHIN_US + history.slackUs();
             Commit taker = takerOf(event);
+            if (!fits(rule, event)) {
+                // At most a line of `do` takes it, and it sets nothing off.
+                continue;
+            }
             if (taker != null && rule.name().equals(taker.attempt().rule())) {
                 long untilUs = Math.max(fromUs, history.proposedUs(taker) - VOTE_LASTS_US);
                 if (fromUs < history.proposedUs(taker)
@@ -77,7 +81,7 @@ final class NoEarlyEvents {
                             event,
                             taker.attempt());
                 }
-            } else if (fits(rule, event)) {
+            } else {
                 excused += mayBeDiscarded(matches, event, discards) ? 1 : 0;
                 owed += isSurelyEarly(matches, event, fromUs) && (taker == null || !isOfARule(taker)) ? 1 : 0;
             }

@@ -128,7 +128,8 @@ final class OnceAMatch {
         if (bag == null || op == null) {
             return Names.isHealth(line.bag()) || clockMayHaveTicked(line);
         }
-        if (ReadsOfHeldOutputs.wasBroken(bag, line, first.begunUs() - history.slackUs(), untilUs)) {
+        if (ReadsOfHeldOutputs.wasBroken(bag, line, first.begunUs() - history.slackUs(), untilUs)
+                || ReadsOfHeldOutputs.wasUncovered(bag, line, first.decidedUs(), untilUs)) {
             return true;
         }
         if (line.verb() == Line.Verb.NONE) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.rouse.record.DeviceLine;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Line;
 import org.rouse.rules.Rule;
@@ -52,6 +53,16 @@ final class ReadsOfHeldOutputs {
     static boolean wasBroken(BagHistory bag, Line.Seek line, long fromUs, long untilUs) {
         return Times.between(bag.uses(), use -> use.commit().decidedUs(), fromUs, untilUs).stream()
                 .anyMatch(use -> use.op().verb() == RecordedOp.Verb.HOLD && isAgainst(use.op(), line));
+    }
+
+    /** Whether an older hold against the line took the output back between two times, as when the one above it was released. */
+    static boolean wasUncovered(BagHistory bag, Line.Seek line, long fromUs, long untilUs) {
+        DeviceHistory device = bag.device();
+        return device != null
+                && Times.between(device.lines(), DeviceLine::atUs, fromUs, untilUs).stream()
+                        .filter(act -> act.event() == DeviceLine.Event.ACT)
+                        .map(act -> device.claim(act.id()))
+                        .anyMatch(hold -> hold != null && hold.verb() == RecordedOp.Verb.HOLD && isAgainst(hold, line));
     }
 
     /** Whether the device really had a hold against one of these lines between two times. */
