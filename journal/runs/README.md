@@ -33,6 +33,7 @@
 - [A sweep before the release, and what its seeds showed](sweep-before-the-release.md)
 - [Sweeps of the soak after 0.4.0](sweeps-after-0.4.0.md)
 - [The third hunt after 0.4.0, and the work on time limits](third-hunt-after-0.4.0.md)
+- [The third sweep before the release of 0.5.0](third-sweep-before-the-release.md)
 - [Timing held stages and the shorter firing against 0.4.1](timing-stages-and-speed.md)
 - [An independent test of the upgrade to 0.4.1](upgrade-test-before-0.4.1.md)
 - [Where the time goes](where-the-time-goes.md)
