@@ -11,6 +11,10 @@ The wait lasted until something else made the gateway meet the device. The shard
 Having the gateway heed `wants_a_frame` here would do too, but would need a new gateway. The test is `PumpAndValveTest.aDeviceThatStaysAttentiveIsAskedWhetherItsBriefHoldHasEnded`.
 `--plant` 113701806, in which a device turned ten attempts away, passes after this mend, and was not traced.
 
+**A `safety` match left no record** (`--rooms` 313700149). A jam held a sensor's readings back until its building was paused. The rule was in another building, which put them after the end of the unfollowed time, and forgot their own dates.
+A line with a fixed pattern was already doubted for that. One that only gives a value to another line was not. Such steps now keep their own times, and the rule may have missed a match if the other lines fitted that value then.
+The test is `PausedTimersTest.aReadingThatIsHeldUpUntilItsBuildingIsPausedIsOnRecordInAnother`.
+
 ## The check was wrong
 
 | seed | what happened | the check now |
@@ -24,7 +28,6 @@ Having the gateway heed `wants_a_frame` here would do too, but would need a new 
 
 | seed | cause | why it stays |
 |---|---|---|
-| `--rooms` 313700149, `no-silent-miss` | **A `safety` match left no record.** A jam held a sensor's readings back until its building was paused. The rule was in another building, which dated them at the start of the pause, since a step cannot go before the end of an unfollowed time. The rule joins two sensors on a value, and by the last known value no match was possible, which seems to be why it was not even in doubt. | A fix changes how steps are dated, and there was no time to test one. |
 | `--rooms` 313700482 and 313700689, `honest-doubt` | The sensor had answered after the last match ended. Then the shard's watermarks were cleared, as `Watermarks.followPlan` does at any edit of the site, and the next match came within 4 s, before the sensor's next window. The commit was right, and was needlessly marked. | Keeping a watermark for a name that has passed to another device would hide a real doubt. |
 | `--plant` 413701045, `honest-doubt` | The match came back 2.9 s after it broke, within the other sensor's wake period, so the doubt was fair as the attempt began. The attempt then took 4.8 s, and the check counts to the decision. Read from the record only. | The mark errs on the safe side. |
 | `--plant` 413701634, `held-together` | Two holds ended 1.035 s apart. The late device dated the start 18 ms before it acted, which was 1.02 s after the decision, behind a slow gateway link. So the second was lost before the gateway, and `StageStarts` seems not to be the cause. | The promise needs round trips of under a second, and this one took 1.36 s. The check allows for that, but for 15 ms too little. It is unchanged. |
@@ -32,3 +35,6 @@ Having the gateway heed `wants_a_frame` here would do too, but would need a new 
 | 131700540, `no-progress` | The seed has a `safety` rule that sets itself off ten times a second, and latches and holds an output each time. The probe of that output is rightly refused. | The probe does not allow for such a site. It is unchanged. |
 
 The three `--rooms` seeds also fail at `dcab09951`.
+
+Eight more seeds failed checks of progress. 131701430, and `--rough` 312000025, 312000166 and 312000254, failed `no-rule-starved` on a wide read. The first has 60 far devices whose frames collide, as in [wide-read-never-commits](../open-bugs/wide-read-never-commits.md).
+131700774 and `--rough` 312000214 (`slow-recovery`), and 131703701 and `--rough` 312000198 (`battery-bound`, over by 3 and 5%), were not traced.

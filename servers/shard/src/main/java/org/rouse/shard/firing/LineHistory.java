@@ -255,6 +255,14 @@ final class LineHistory {
         return isInGapAt(Watch.UNFOLLOWED, atUs);
     }
 
+    /** Whether this step of another building's bag ends an unfollowed time. That building may still pass on readings from within it. */
+    boolean hasJustBeenFollowedAgain(Step step) {
+        return !isPlain()
+                && step.equals(last())
+                && at(step.atUs - 1).watch == Watch.UNFOLLOWED
+                && isOfAnotherBuilding();
+    }
+
     private boolean isInGapAt(Watch gap, long atUs) {
         Step step = at(atUs);
         return step.watch == gap

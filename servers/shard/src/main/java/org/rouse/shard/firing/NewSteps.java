@@ -39,7 +39,7 @@ final class NewSteps {
             Step seen = track.look(sight.bags(), sight.match());
             Step last = track.last();
             if (track.followGap(atUs) || track.followFirstReading(atUs) || track.isNews(seen)) {
-                followsAGuess |= last.isGuess() || last.isPutOff();
+                followsAGuess |= last.isGuess() || last.isPutOff() || track.hasJustBeenFollowedAgain(last);
                 news = Lists.concat(news, List.of(new News(track, seen)));
                 atUs = Math.max(atUs, track.last().atUs() + 1);
             }

@@ -12,6 +12,7 @@ import org.rouse.shard.firing.LineHistory.Step;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.Lists;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.Value;
 
 /** Puts on record the matches that a late step may make with lines of which nothing shows how they stood then. */
 final class UnknownTimes {
@@ -172,12 +173,16 @@ final class UnknownTimes {
     private boolean wasPutOffPastAMatch(LineHistory track) {
         long stepUs = track.last().atUs();
         long fromUs = track.last().ownUs();
-        if (fromUs == stepUs || fromUs == LineHistory.EVER_US || track.mayHold(track.at(stepUs - 1))) {
+        if (fromUs == stepUs
+                || fromUs == LineHistory.EVER_US
+                || (track.mayHold(track.at(stepUs - 1)) && !changesASharedValue(track))) {
             return false;
         }
+        Map<String, Value> values = valuesOfItsLastStep(track);
         Long sinceUs = null;
         for (long atUs : timeline.truth.times(fromUs, stepUs)) {
-            if (timeline.truth.mayHold(atUs, other -> other.bag().equals(track.bag()) || other.isForgottenAt(atUs))) {
+            if (timeline.truth.mayHoldWith(
+                    values, atUs, other -> other.bag().equals(track.bag()) || other.isForgottenAt(atUs))) {
                 sinceUs = sinceUs != null ? sinceUs : Long.valueOf(atUs);
             } else if (sinceUs != null && atUs - sinceUs >= Math.max(dwellUs, MatchTimeline.BLUR_US)) {
                 return true;
@@ -186,6 +191,23 @@ final class UnknownTimes {
             }
         }
         return false;
+    }
+
+    /** None, unless it has just one tuple. */
+    private static Map<String, Value> valuesOfItsLastStep(LineHistory track) {
+        Map<String, Value> values = new HashMap<>();
+        Step step = track.last();
+        for (int index = 0;
+                step.tuples().size() == 1
+                        && !step.isCrowded()
+                        && index < track.line.fields().size();
+                index++) {
+            String variable = track.line.fields().get(index).variable();
+            if (variable != null) {
+                values.put(variable, step.tuples().get(0).tuple().get(index));
+            }
+        }
+        return values;
     }
 
     /** A device that has never been read shows no tuple, which is no sign that its {@code none} held. */

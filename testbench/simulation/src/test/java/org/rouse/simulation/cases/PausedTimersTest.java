@@ -261,6 +261,26 @@ class PausedTimersTest {
         assertThat(stories(stage)).hasSize(1).allMatch(story -> story.contains("missed"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"?v", "1"})
+    void aReadingThatIsHeldUpUntilItsBuildingIsPausedIsOnRecordInAnother(String value) {
+        Stage stage = new Stage(folder)
+                .device("b/y", "sensor", "0")
+                .actuators("b/fan")
+                .device("a/x", "sensor", "0")
+                .rules("rule purge; priority safety; when; rd b/y (\"v\", ?v > 0); rd a/x (\"v\", " + value
+                        + "); do; put b/fan (\"v\", 80); end")
+                .fault("at: 8s, do: jam, target: device a/x, for: 42s")
+                .sample(12_000, "b/y", 1, "")
+                .sample(18_000, "a/x", 1, "")
+                .sample(24_000, "a/x", 0, "")
+                .sample(30_000, "b/y", 0, "")
+                .at(44_000, PausedTimersTest::pause)
+                .at(68_000, PausedTimersTest::resume);
+
+        assertThat(stories(stage)).containsExactly("may have missed [a/x]");
+    }
+
     private Stage editedWhileUnheard(String alsoWhen, int endsMs, boolean failsOver) {
         Stage stage = room("when for 16s; rd a/x (\"v\", > 0)" + alsoWhen)
                 .fault("at: 5s, do: jam, target: device a/x, for: 45s")
