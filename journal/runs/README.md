@@ -19,6 +19,7 @@
 - [What the fixes of wrong answers cost the main job](cost-of-the-right-answers.md)
 - [Benchmarks before 0.5.0](earlier-benchmarks.md)
 - [Runs on separate machines before 0.4.0](earlier-deployments.md)
+- [The figures of 0.5.0](figures-of-0.5.0.md)
 - [Measuring the finished whole](final-runs.md)
 - [A health system on separate machines](health-system-at-scale.md)
 - [The health system, two builds in turns](health-system-in-turns.md)

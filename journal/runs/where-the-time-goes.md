@@ -4,7 +4,7 @@ Make this page again after each large change.
 
 ## The campus with held stages
 
-The full campus in safe order, at `8ff0ed9c5`. This is the last of [three runs](timing-stages-and-speed.md), and has their highest p99.
+The full campus in safe order, at `d586d5124`. This is the second of [three runs](figures-of-0.5.0.md), and has their highest p99.
 
 **A later stage is no longer the largest part of the tail. The vote is, mostly of devices three hops away.**
 
@@ -12,25 +12,25 @@ Times are in ms. The first four columns are each phase's own percentiles. The ot
 
 | phase, until | p50 | p90 | p99 | last | typical | fastest 90% | slowest 1% |
 |---|---|---|---|---|---|---|---|
-| report: the leader begins | 11 | 30 | 84 | 392 | 14 | 14 | 44 |
-| wake: the last device has locked | 27 | 51 | 113 | 252 | 30 | 30 | 53 |
-| vote: the leader decides | 15 | 53 | 126 | 477 | 18 | 19 | **117** |
-| log: a majority of disks has it | 6 | 10 | 17 | 44 | 7 | 7 | 7 |
-| deliver: the first stage has acted | 9 | 28 | 70 | 426 | 11 | 11 | 59 |
-| then: the last stage has acted | 0 | 38 | 101 | 698 | 8 | 8 | 91 |
-| whole wait | **88** | 177 | **312** | 908 | 88 | 89 | 369 |
-| 0.4.1, in turns with it | 104 | | 502 | 909 | | | |
+| report: the leader begins | 11 | 31 | 84 | 328 | 14 | 14 | 51 |
+| wake: the last device has locked | 27 | 52 | 112 | 255 | 30 | 30 | 53 |
+| vote: the leader decides | 15 | 54 | 131 | 457 | 18 | 19 | **117** |
+| log: a majority of disks has it | 7 | 11 | 17 | 65 | 7 | 7 | 8 |
+| deliver: the first stage has acted | 9 | 28 | 72 | 409 | 11 | 12 | 57 |
+| then: the last stage has acted | 0 | 39 | 102 | 451 | 9 | 9 | 93 |
+| whole wait | **90** | 180 | **322** | 752 | 90 | 91 | 378 |
+| 0.4.1, in turns with it | 107 | | 514 | 989 | | | |
 | [the limit for stages](../decisions/holds-and-stages/stage-radio.md#the-limit), with the first stage as it is | 65 | | 252 | | | | |
 | the same, if each loss were known at once | 42 | | 118 | | | | |
 
-The wait is 23 ms over the limit at the median, and 60 at p99. What stands between them:
+The wait is 25 ms over the limit at the median, and 70 at p99. What stands between them:
 
-- **The later stage, at p99.** It takes 91 ms of the slowest 1%, down from 373, where the limit's step takes 8 to 26 and 14 to 59 at its p99. Nobody is told of a lost frame, and the step queues in a busy cell.
-  On the virtual clock, twelve small sites have the same p99, 310, so faster machines should gain little here.
-- **The machines, at the median.** Those sites' p50 is 71, which leaves about 17 ms for the log, computing and sockets. The phase `log` is 7. This is an estimate, since this campus was not played on the virtual clock.
-- **Beyond that limit, the first stage's losses.** It is three quarters of the slowest firings' wait. Of those, 75% have a device three hops away and 82% have stages, against 6% and 31% of the fastest 90%. To the nearest per cent, none followed a failed attempt.
+- **The later stage, at p99.** It takes 93 ms of the slowest 1%, down from 373, where the limit's step takes 8 to 26 and 14 to 59 at its p99. Nobody is told of a lost frame, and the step queues in a busy cell.
+  On the virtual clock, twelve small sites have a p99 of 298, so faster machines should gain little here.
+- **The machines, at the median.** Those sites' p50 is 72, which leaves about 18 ms for the log, computing and sockets. The phase `log` is 7. This is an estimate, since this campus was not played on the virtual clock.
+- **Beyond that limit, the first stage's losses.** It is three quarters of the slowest firings' wait. Of those, 74% have a device three hops away and 84% have stages, against 6% and 32% of the fastest 90%. To the nearest per cent, none followed a failed attempt.
 
-The coordinators used 4.1 of 32 cores, the gateways 2.6 and the simulated devices 2.5. The table below is from another seed and machine, so the 3 to 5 ms by which each early phase is typically shorter here may not be the code's.
+The coordinators used 4.2 of 32 cores, the gateways 2.7 and the simulated devices 2.6. At `8ff0ed9c5`, on another seed, each phase's typical time was within 2 ms of these, and `then` took 91 of the slowest 1%.
 
 ## The health system
 

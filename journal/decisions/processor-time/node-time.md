@@ -56,7 +56,7 @@ A lane is a reactor of one thread. Making the sockets several turn-takers of the
 
 ## Clients
 
-[Three rounds on EPYC](../../../benchmarks/etcd/README.md#figures) with 256 clients, and no two texts alike, gave 10,832 to 12,382 a second against 9,656 to 11,412 for 0.4.1. That is 8 to 15% more in each round, and 1.4 to 1.9 times etcd.
+Three rounds on EPYC at `2280a8c23`, with 256 clients, and no two texts alike, gave 10,832 to 12,382 a second against 9,656 to 11,412 for 0.4.1. That is 8 to 15% more in each round, and 1.4 to 1.9 times etcd.
 The host withheld much of the time. A calmer run, before the busy loop and the early entry, gave 15,463 against etcd's 9,954.
 
 The leader's thread takes 42 to 55 µs a transaction on the Xeon, and three times etcd leaves it about 33. Of that, binding is a quarter, the decision and its fact a quarter, and making a script of the lines an eighth.
