@@ -9,7 +9,7 @@ This entry traces ten of them.
 A brief hold counts until its device has answered a probe. The device had no wake-up receiver and was attentive, so its gateway answered each probe for it, and the shard rightly took that for no answer.
 The wait lasted until something else made the gateway meet the device. The shard now sends an attentive device a routine probe, which the gateway passes on.
 Having the gateway heed `wants_a_frame` here would do too, but would need a new gateway. The test is `PumpAndValveTest.aDeviceThatStaysAttentiveIsAskedWhetherItsBriefHoldHasEnded`.
-`--plant` 113701806, in which a device turned ten attempts away, passes after this mend, and was not traced.
+`--plant` 113701806, in which a device turned ten attempts away, seemed to pass by this mend. [It passes by a change of the check](changed-tests-before-0.5.0.md#a-second-reading), and the mend does not touch it.
 
 **A `safety` match left no record** (`--rooms` 313700149). A jam held a sensor's readings back until its building was paused. The rule was in another building, which put them after the end of the unfollowed time, and forgot their own dates.
 A line with a fixed pattern was already doubted for that. One that only gives a value to another line was not. Such steps now keep their own times, and the rule may have missed a match if the other lines fitted that value then.

@@ -73,10 +73,17 @@ class BlockedBagsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"SAFETY, 1, 90, true", "NORMAL, 1, 90, false", "SAFETY, 2, 90, false", "SAFETY, 1, 45, false"})
+    @CsvSource({
+        "SAFETY, 1, 90, normal, true",
+        "NORMAL, 1, 90, normal, false",
+        "SAFETY, 2, 90, normal, false",
+        "SAFETY, 1, 45, normal, false",
+        "SAFETY, 1, 90, safety, false"
+    })
     void aSafetyPutKeepsItsDeviceUntilTheLossOfAStageAboveIsAcknowledged(
-            Priority priority, int lostStage, int acknowledgedS, boolean isLegal) {
-        PlantStory plant = new PlantStory("rule lesser; when; rd a/s ('v', 1); do; put a/damper ('v', 2); end");
+            Priority priority, int lostStage, int acknowledgedS, String waiting, boolean isLegal) {
+        PlantStory plant = new PlantStory(
+                "rule other; priority " + waiting + "; when; rd a/s ('v', 1); do; put a/damper ('v', 2); end");
         String txn = plant.client(
                         1_000,
                         priority,
@@ -86,7 +93,7 @@ class BlockedBagsTest {
         plant.story.line(new RecordLine.Acknowledged(
                 Story.us(acknowledgedS * 1_000), "a", 1, "dropped", "a/fan", "of its part of " + txn + ", a put", 1));
         for (int ms : List.of(50_000, 70_000, 85_000)) {
-            plant.aborts(ms, "lesser", null, "deadline", "a/damper");
+            plant.aborts(ms, "other", null, "deadline", "a/damper");
         }
 
         plant.judge(isLegal, Check.NO_BAG_BLOCKED, "a/damper turned 3 attempts away");

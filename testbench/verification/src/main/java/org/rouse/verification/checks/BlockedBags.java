@@ -44,15 +44,18 @@ final class BlockedBags {
     private final Findings findings;
     private final Spans outages;
     private final DroppedParts dropped;
+    private final Sources sources;
     private final Map<String, Set<String>> bagsByKey = new HashMap<>();
     private final Map<String, List<Attempt>> turnedAway = new LinkedHashMap<>();
     private final Map<String, Long> promisedUntilUs = new HashMap<>();
+    private final Map<String, Long> keptForSafetyUntilUs = new HashMap<>();
 
     private BlockedBags(History history, Findings findings) {
         this.history = history;
         this.findings = findings;
         outages = history.outages().preventing(history.devices());
         dropped = new DroppedParts(history);
+        sources = new Sources(history);
     }
 
     static void check(History history, Findings findings) {
@@ -86,13 +89,19 @@ final class BlockedBags {
             return;
         }
         String blamed = ranOutOfTime(attempt) ? attempt.bag() : null;
-        if (blamed != null && attempt.decidedUs() > promisedUntilUs.getOrDefault(blamed, Long.MIN_VALUE)) {
+        if (blamed != null && !isHeldAgainst(attempt, blamed)) {
             turnedAway.computeIfAbsent(blamed, any -> new ArrayList<>()).add(attempt);
         } else if (!turnedAway.isEmpty()) {
             for (String bag : bagsOf(attempt)) {
                 judge(bag, requireNonNullElse(turnedAway.remove(bag), List.of()));
             }
         }
+    }
+
+    private boolean isHeldAgainst(Attempt attempt, String bag) {
+        return attempt.decidedUs() <= promisedUntilUs.getOrDefault(bag, Long.MIN_VALUE)
+                || (attempt.decidedUs() <= keptForSafetyUntilUs.getOrDefault(bag, Long.MIN_VALUE)
+                        && sources.priority(attempt) != Priority.SAFETY);
     }
 
     /**
@@ -116,12 +125,12 @@ final class BlockedBags {
     }
 
     private void keepFromStage(Attempt origin, int stage, long untilUs) {
-        if (new Sources(history).priority(origin) == Priority.SAFETY) {
+        if (sources.priority(origin) == Priority.SAFETY) {
             origin.ops().stream()
                     .filter(op -> op.verb() == RecordedOp.Verb.PUT && op.stage() >= stage)
                     .map(RecordedOp::bag)
                     .filter(bag -> history.device(bag) != null)
-                    .forEach(bag -> promisedUntilUs.merge(bag, untilUs, Math::max));
+                    .forEach(bag -> keptForSafetyUntilUs.merge(bag, untilUs, Math::max));
         }
     }
 
