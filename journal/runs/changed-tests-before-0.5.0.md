@@ -75,3 +75,12 @@ The excuse of `no-bag-blocked` was suspected of hiding the bug that `b2c8f015f` 
 ## Not read by anybody else
 
 The second tightening of `no-bag-blocked`, which only removes an excuse.
+
+## Taken back
+
+Two changes that this reading found weaker were taken back, so their false failures can return.
+
+- `proofs` counts a left-out device's lock from the commit again. `--plant` 413700747 fails it.
+- The sensor that all clients read has the default allowance again. A whole `--drills` can then fail `enough-commits`.
+
+`outputs-follow-the-log`, `forced-recovery` and `no-bag-blocked` keep the gaps that are named above.

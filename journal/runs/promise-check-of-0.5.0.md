@@ -56,7 +56,7 @@ Before it, `test_upgrade` had the load without such a rule, and `test_latches` t
 
 ## Where the check was wrong
 
-Nobody else has read these changes.
+[A second reader](changed-tests-before-0.5.0.md#a-second-reading) found three of these weaker. The larger allowance was taken back.
 
 | failure | cause | change |
 |---|---|---|

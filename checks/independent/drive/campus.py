@@ -8,7 +8,6 @@ TOKEN_UNIT = 10_000_000  # A token's value is its identity times this, plus the 
 VALVE_MAX = 5_000_000
 BUSY_CELLS = 30  # About so many have rooms that clients use.
 EDITIONS = 50
-CONSULTED_UA = 600  # All clients read one sensor. On the default allowance they are rightly refused after a quarter of an hour.
 PACE_S = 2
 LINGER_S = 1
 KNOCK_S = 1  # A knock expires after this, and its rule has as long to decide.
@@ -146,8 +145,7 @@ class Campus:
         gateways = [(name, self.gateways[c ^ 1]) for c, name in enumerate(self.gateways)]
         devices, points = [], []
         for name, cell, wake_s, on_demand, own_points in self._devices():
-            allowance_ua = CONSULTED_UA if name == f"{self.plants[0].name}/heat" else ""
-            devices.append((name, self.gateways[cell], wake_s, "yes" if on_demand else "no", allowance_ua))
+            devices.append((name, self.gateways[cell], wake_s, "yes" if on_demand else "no"))
             for point, role, most, initial in own_points:
                 role = "actuator" if role.startswith("held") else role
                 expires_s = {"press": "never", "start": "never", "stop": "never", "knock": KNOCK_S}.get(point, "")
@@ -161,7 +159,7 @@ class Campus:
             text += [OPENINGS.get(name.partition(":")[0], "when"), when, "do", *do, "end"]
         tables = {
             "gateways.csv": _rows("gateway,backup", gateways),
-            "devices.csv": _rows("device,gateway,wake_period_s,on_demand,allowance_ua", devices),
+            "devices.csv": _rows("device,gateway,wake_period_s,on_demand", devices),
             "points.csv": _rows("device,point,role,type,min,max,initial,expires_s", points[:: -1 if edition % 2 else 1]),
         }
         more = [self.annex.tables() if self.annex else {}, wing_site.tables(backup=self.gateways[1]) if self.wing else {}]

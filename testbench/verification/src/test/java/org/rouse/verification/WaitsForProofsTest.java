@@ -28,25 +28,6 @@ class WaitsForProofsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"8003, true", "10100, false"})
-    void aLeftOutDeviceThatTakesItsNumberLateIsFreedAtOnce(int unlockedMs, boolean isLegal) {
-        plant.story.line(DeviceLine.unlock(us(1_010), "a/damper", 1));
-        Attempt leaver = plant.leavesOut(
-                2_000,
-                "a/valve",
-                "silent",
-                "put b/lamp ('v', 1); then when rd a/s ('v', > 0) within 10s; put a/valve ('v', 1) if able");
-        plant.story
-                .line(new RecordLine.Numbered(leaver.txn(), "a/valve", 1))
-                .line(DeviceLine.offer(us(8_000), "a/valve", 1))
-                .line(DeviceLine.unlock(us(unlockedMs), "a/valve", 1));
-        plant.aborts(11_010, null, new Attempt.Stage(origin.txn(), 1), "unproven", "a/s");
-        plant.aborts(12_010, null, new Attempt.Stage(leaver.txn(), 1), "unproven", "a/s");
-
-        plant.judge(isLegal, Check.PROOFS, "a/valve stayed locked");
-    }
-
-    @ParameterizedTest
     @CsvSource({"1, true", "0, false"})
     void noDeviceIsLockedAgainBeforeTheReadingFits(int reading, boolean isLegal) {
         plant.story.line(DeviceLine.unlock(us(1_010), "a/damper", 1));

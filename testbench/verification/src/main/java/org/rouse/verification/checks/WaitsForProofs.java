@@ -59,16 +59,13 @@ final class WaitsForProofs {
         int firstProof = commit.course().proofs().get(0).stage();
         boolean onlyWaits = commit.attempt().ops().stream()
                 .noneMatch(op -> op.bag().equals(device.name()) && op.stage() < firstProof);
-        boolean isLeftOut =
-                commit.attempt().ops().stream().anyMatch(op -> op.bag().equals(device.name()) && op.leftOut() != null);
         for (LockSpan lock : device.locks()) {
-            // A device that never heard of its number can take it unasked, at a later call for somebody else.
-            long fromUs = isLeftOut ? Math.max(commit.decidedUs(), lock.taken().atUs()) : commit.decidedUs();
             Attempt locker = history.attempt(lock.taken().txn());
             Attempt.Stage follows = locker == null ? null : locker.follows();
             if (commit.attempt().equals(locker)
                     && onlyWaits
-                    && troubles.unheard(device).longestGapUs(fromUs, lock.endUs(history.endUs())) > stepUs(device)) {
+                    && troubles.unheard(device).longestGapUs(commit.decidedUs(), lock.endUs(history.endUs()))
+                            > stepUs(device)) {
                 findings.add(
                         device.name() + " stayed locked while its stage waited for a proof",
                         commit.attempt(),
