@@ -2,7 +2,7 @@
 
 **In safe order the p99 is 39% shorter than in 0.4.1. The plain peak waits as long, and costs about the same. One building carries more, and many buildings less. Every target of the peak and of capacity is missed.**
 
-Each comparison ran in turns on a fresh virtual machine with 32 AMD EPYC cores. Nothing was tuned to the seeds. [Benchmarks](../../docs/reference/benchmarks.md) has the commands.
+Each comparison but the failures' ran in turns on a fresh virtual machine with 32 AMD EPYC cores. Nothing was tuned to the seeds. [Benchmarks](../../docs/reference/benchmarks.md) has the commands.
 For the peak, all builds played the same files, which the reference generator wrote.
 
 ## The main job
@@ -62,6 +62,23 @@ No check failed in any of these runs.
 The first run of `049ee0eca` on one building printed no figures, and its log ends with reset connections. It probably met the limit of 170 s that it was given, but that was not traced.
 0.4.1 was behind from its first, cold stretch, and never caught up, so a gentler start might give it more. No verified run is paired with these.
 [The clients' runs](../../benchmarks/etcd/README.md#figures) followed in each turn, on the whole machine.
+
+## A killed leader, and a restart
+
+`benchmarks/failures day --real --seed 52103` at `b0abad88b`. **There was no time for 0.4.1's turns,** so these show neither a gain nor a loss. Every check passed.
+
+| every run | |
+|---|---|
+| gaps of the three buildings that lost their leader, ms | 210 to 277; 212 to 231; 241 to 266 |
+| after the restart: first action, s | 5.29, 5.50, 5.88 |
+| usual waits, s | 18, 17, 16 |
+| p99 from 30 to 37 s after it, ms | 282, 271, 262 |
+| p99 of six calm seconds before the first kill, ms | 258, 250, 253 |
+| served, of 116,496 | 101,375, 101,208, 101,421 |
+| hardware lag p99 of the whole run, ms | 25, 25, 17 |
+
+No firing was served within 1 s from the kill until 5 s after the start. The unserved ones were not traced one by one. By 13 s after the start, 93% or more were served within 1 s again, and the last few per cent took the rest.
+The lag says that the machine was short of processors at some time, probably while five coordinators started.
 
 ## Two attempts that gave nothing
 
