@@ -29,6 +29,7 @@
 - [Is the check of latches as strict as the old one?](latch-check-confirmed.md)
 - [The promise check of 0.5.0](promise-check-of-0.5.0.md)
 - [The shard's records, the first bad days, and the chip](records-bad-days-and-the-chip.md)
+- [The release of 0.5.0](release-of-0.5.0.md)
 - [The second hunt and fixes after 0.4.0](second-hunt-after-0.4.0.md)
 - [Held stages, failing plant, and the shard's speed](stages-plant-and-speed.md)
 - [A sweep before the release, and what its seeds showed](sweep-before-the-release.md)

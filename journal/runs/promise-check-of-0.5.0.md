@@ -85,3 +85,19 @@ Each judge of the wing has legal and spoiled records in `checks/independent/test
 | An answered commit is not in the history. | `wing-answers-agree` |
 
 With its last excuse removed, `released-holds-stay-gone` also finds the real bug that `bf9ac71e8` mended: five times in two records from before it, and in none since.
+
+## After the last fix
+
+The last change to the product is `3bd2090c5`. These ran side by side at `0edb35923`, beside a sweep, and the last at `df2fe1e1b`. Only the last had the sensor's default allowance. "Full" is as above.
+
+| run | seed | cores | full | result |
+|---|---|---|---|---|
+| `--long` | 71101 | 7 | 0% | **64 of 65**: `keeps-serving`. After an outage of all gateways, 74 of 83 presses were served in time, where 75 are needed. |
+| The first half of `--drills` | 71102 | 7 | 0% | 92 of 92 |
+| The second half | 71103 | 5, shared | 100% | **98 of 101**: `rejoins-in-time`, `left-out-is-told`, `doubt-is-told` |
+| `--upgrade-from` 0.4.1 `--mixed` | 71104 | 8, shared | 66% | **64 of 65**: `rejoins-in-time`, at 5.7 and 8.6 s |
+| `--coordinators 5 --every-fault` | 71105 | 8, shared | 86% | **64 of 65**: `rejoins-in-time`, at up to 13.5 s |
+| The same on cores of its own, to see whether the sharing was the cause | 71106 | 9 | 1% | 65 of 65 |
+
+No run lost a commit or half applied one. `left-out-is-told` missed the alarm in one look, 0.9 s after the commit. `doubt-is-told` found the first match of `dead-detector` marked `may_be_repeat`, which then showed in all three of its comparisons.
+Neither is traced. `--clocks` and `--peak` were not run.
