@@ -9,6 +9,7 @@ import urllib.error
 import urllib.request
 
 from campus import Program, until
+from ports import free_port
 
 LOOPBACK = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 TAB, ENTER, ESCAPE = "\ue004", "\ue007", "\ue00c"
@@ -21,9 +22,11 @@ class Refused(Exception):
 class Browser:
     def __init__(self, scratch):
         self.downloads = scratch / "downloads"
-        self.driver = Program(scratch / "chromedriver.log", ["chromedriver", "--port=0"])
+        # Left to choose, the driver takes a port that is free in IPv6, and exits if it is taken in IPv4.
+        port = free_port()
+        self.driver = Program(scratch / "chromedriver.log", ["chromedriver", f"--port={port}"])
         try:
-            port = self.driver.printed(r"successfully on port (\d+)")[1]
+            self.driver.printed(f"successfully on port {port}")
             self.url = f"http://127.0.0.1:{port}/session"
             flags = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--lang=en-US", "--disable-sync",
                      "--disable-background-networking", "--disable-component-update", "--window-size=1320,1150",

@@ -734,6 +734,7 @@
 
 - [One cell's record ran 17 ms ahead of the others](testing/bench-clock-read-twice.md)
 - [The test bench's rollback made a disk that never was (fixed)](testing/bench-rollback-tears-the-disk.md)
+- [The browser's driver sometimes exited as it started](testing/browser-driver-takes-a-used-port.md)
 - [The check `one-result` refuses `superseded` for a rule that an edit added](testing/check-refuses-an-added-rules-superseded.md)
 - [Two checks misjudged commits that waited in a starved log](testing/checks-misjudge-a-starved-log.md)
 - [The check on missed matches saw too much, and too little](testing/checks-raise-false-alarms.md)
