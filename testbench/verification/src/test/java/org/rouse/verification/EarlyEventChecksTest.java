@@ -52,6 +52,19 @@ class EarlyEventChecksTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"1, 30100, nok, true", "2, 30100, nok, false", "1, 29000, nok, false", "1, 30100, discarded, false"})
+    void aPressNeedsNoRecordOnlyIfARuleThatAnEditAddedTriesToTakeIt(
+            int badge, int triedMs, String reason, boolean isLegal) {
+        story.line(new RecordLine.AddedRules(
+                "rule added; when; get a/door/reader (\"badge\", %d); do; put a/lab/fan (\"speed\", 1); end\n"
+                        .formatted(badge)));
+        press(30_000);
+        story.txn(triedMs).rule("added").abort(reason);
+
+        judge(isLegal, "fewer are on record");
+    }
+
+    @ParameterizedTest
     @CsvSource({"39000, a/lab/fan, true", "45000, a/lab/co2, true", "45000, a/lab/fan, false"})
     void aPressWhileTheAirIsClearIsDiscardedOnlyIfAFaultHidThat(int pressedMs, String jammed, boolean isLegal) {
         story.fault(44_000, 46_000, "jam", FaultLine.Target.DEVICE, jammed);

@@ -67,6 +67,30 @@ class FailingPlantChecksTest {
 
     @ParameterizedTest
     @CsvSource({
+        "true, 5000, a/damper, false, true",
+        "false, 5000, a/damper, false, false",
+        "true, 31000, a/damper, false, false",
+        "true, 5000, a/valve, false, false",
+        "true, 5000, a/damper, true, false"
+    })
+    void anOperatorsWordPassesATimedHoldOnlyOnceThatIsSuperseded(
+            boolean leaveOut, int supersededMs, String superseded, boolean leavesOutTheHold, boolean isLegal) {
+        order(leaveOut, 60_000);
+        Attempt origin = plant.client(
+                1_000, NORMAL, "put a/fan ('v', 1); then; hold a/damper ('v', 0) for 3s as client:ann; " + BOTH);
+        plant.aborts(supersededMs, null, new Attempt.Stage(origin.txn(), 1), "superseded", superseded);
+        plant.leavesOut(
+                30_000,
+                origin,
+                1,
+                "out-of-service",
+                op -> op.bag().equals(DAMPER) && (op.claim() == null || leavesOutTheHold));
+
+        plant.judge(isLegal, Check.TRUE_ABSENCE, "one of its lines needed it");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
         "strict, unreachable, false, true",
         "able, unreachable, false, false",
         "able, nok, false, false",

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
@@ -109,21 +110,27 @@ final class PlantStory {
         String key = "k" + nextId;
         story.request(decidedMs - 30, key, priority, lines.replace('\'', '"'));
         List<RecordedOp> ops = ops(List.of(), RuleText.parseLines(lines.replace('\'', '"')), priority).stream()
-                .map(op -> op.bag().equals(device)
-                        ? new RecordedOp(
-                                op.verb(),
-                                device,
-                                op.tuple(),
-                                op.id(),
-                                null,
-                                0,
-                                op.claim(),
-                                RecordedOp.OWED,
-                                true,
-                                health)
-                        : op)
+                .map(op -> op.bag().equals(device) ? owed(op, op.id(), health) : op)
                 .toList();
         return commit(null, key, decidedMs - 30, decidedMs, ops, null);
+    }
+
+    /** A follow-up that only leaves out these of its stage's ops. */
+    Attempt leavesOut(double decidedMs, Attempt origin, int stage, String health, Predicate<RecordedOp> which) {
+        List<RecordedOp> ops = origin.ops().stream()
+                .filter(op -> op.stage() == stage && which.test(op))
+                .map(op -> owed(op, nextId++, health))
+                .toList();
+        return commit(null, null, decidedMs - 30, decidedMs, ops, new Attempt.Stage(origin.txn(), stage));
+    }
+
+    private static RecordedOp owed(RecordedOp op, long id, String health) {
+        return new RecordedOp(op.verb(), op.bag(), op.tuple(), id, null, 0, op.claim(), RecordedOp.OWED, true, health);
+    }
+
+    /** Gives the attempt the device's next number, of which the device has yet to hear. */
+    void number(Attempt attempt, String device) {
+        story.line(new RecordLine.Numbered(attempt.txn(), device, numbers.merge(device, 1L, Long::sum)));
     }
 
     void aborts(double ms, @Nullable String rule, Attempt.@Nullable Stage follows, String reason, String bag) {

@@ -28,6 +28,32 @@ class WaitsForProofsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "7900, 8003, 8003, true",
+        "8001, 8003, 8003, false",
+        "7900, 8003, 9000, false",
+        "7900, 10100, 10100, false"
+    })
+    void aLeftOutDeviceTakesItsNumberLateOnlyOnItsWayToAnotherTransaction(
+            int otherBegunMs, int unlockedMs, int otherLockedMs, boolean isLegal) {
+        plant.story.line(DeviceLine.unlock(us(1_010), "a/damper", 1));
+        Attempt leaver = plant.leavesOut(
+                2_000,
+                "a/valve",
+                "silent",
+                "put b/lamp ('v', 1); then when rd a/s ('v', > 0) within 10s; put a/valve ('v', 1) if able");
+        plant.number(leaver, "a/valve");
+        plant.story
+                .line(DeviceLine.offer(us(8_000), "a/valve", 1))
+                .line(DeviceLine.unlock(us(unlockedMs), "a/valve", 1));
+        plant.client(otherBegunMs, otherLockedMs + 20, NORMAL, "put a/valve ('v', 2)");
+        plant.aborts(11_010, null, new Attempt.Stage(origin.txn(), 1), "unproven", "a/s");
+        plant.aborts(otherLockedMs + 30, null, new Attempt.Stage(leaver.txn(), 1), "unproven", "a/s");
+
+        plant.judge(isLegal, Check.PROOFS, "a/valve stayed locked");
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, true", "0, false"})
     void noDeviceIsLockedAgainBeforeTheReadingFits(int reading, boolean isLegal) {
         plant.story.line(DeviceLine.unlock(us(1_010), "a/damper", 1));

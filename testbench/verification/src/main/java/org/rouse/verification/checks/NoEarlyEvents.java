@@ -83,7 +83,10 @@ final class NoEarlyEvents {
                 }
             } else {
                 excused += mayBeDiscarded(matches, event, discards) ? 1 : 0;
-                owed += isSurelyEarly(matches, event, fromUs) && (taker == null || !isOfARule(taker)) ? 1 : 0;
+                boolean isUnserved = taker == null || !isOfARule(taker);
+                owed += isSurelyEarly(matches, event, fromUs) && isUnserved && !isTriedByAnAddedRule(event, taker)
+                        ? 1
+                        : 0;
             }
         }
         if (!isEdited(rule)) {
@@ -182,6 +185,17 @@ final class NoEarlyEvents {
     /** An edited rule judges the events that are left for others again. */
     private boolean isEdited(Rule rule) {
         return !history.outages().on(rule, "edit").spans().isEmpty();
+    }
+
+    /** Whether a rule that an edit added, and whose {@code get} fits the event, made an attempt while the event waited. */
+    private boolean isTriedByAnAddedRule(DeviceLine event, @Nullable Commit taker) {
+        DeviceLine expiry = requireNonNull(history.device(event.device())).expired(event.id());
+        long goneUs = taker != null ? taker.decidedUs() : expiry != null ? expiry.atUs() : history.endUs();
+        return history.record().transactions().stream()
+                .filter(attempt -> attempt.begunUs() <= goneUs && attempt.decidedUs() >= event.atUs())
+                .filter(attempt -> !attempt.discarded() && history.rule(attempt.rule()) == null)
+                .flatMap(attempt -> history.versionsOf(attempt.rule()).stream())
+                .anyMatch(added -> fits(added, event));
     }
 
     private boolean isOnlyTaker(Rule rule, Matches matches) {

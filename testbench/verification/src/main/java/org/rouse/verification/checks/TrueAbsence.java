@@ -11,6 +11,7 @@ import org.rouse.verification.history.Commit;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.Spans;
+import org.rouse.verification.history.TimedStage;
 import org.rouse.verification.history.Times;
 import org.rouse.verification.history.Troubles;
 
@@ -68,15 +69,31 @@ final class TrueAbsence {
     private void judgeConsent(Commit commit, RecordedOp op) {
         boolean isWaived =
                 troubles.perhapsWaived(op.bag()).touches(commit.origin().begunUs(), commit.decidedUs());
+        boolean isRidOfTimedHolds = isWaived && isRidOfTimedHolds(commit, op.bag());
         List<List<Line>> texts = sources.linesOn(op.bag(), commit.attempt());
         if (!texts.isEmpty()
                 && texts.stream().noneMatch(lines -> lines.stream()
                         .allMatch(line -> line.ifAble()
                                 || (isWaived
                                         && line instanceof Line.Put put
-                                        && put.lasts().isZero())))) {
+                                        && (put.lasts().isZero() || isRidOfTimedHolds))))) {
             findings.add(op.bag() + " was left out, although one of its lines needed it", commit.attempt());
         }
+    }
+
+    /** Whether the stage's timed holds on the device had been superseded by then. {@link ThenOrder} judges whether that was right. */
+    private boolean isRidOfTimedHolds(Commit commit, String device) {
+        Attempt.Stage stage = commit.attempt().follows();
+        return stage != null
+                && history.record().transactions().stream()
+                        .anyMatch(attempt -> stage.equals(attempt.follows())
+                                && "superseded".equals(attempt.reason())
+                                && device.equals(attempt.bag())
+                                && attempt.decidedUs() <= commit.decidedUs())
+                && commit.origin().followUps().stream()
+                        .filter(followUp -> stage.equals(followUp.attempt().follows()))
+                        .flatMap(followUp -> followUp.attempt().ops().stream())
+                        .noneMatch(op -> op.bag().equals(device) && TimedStage.isTimed(op));
     }
 
     /** {@link ThenOrder} judges how long a follow-up waits. */

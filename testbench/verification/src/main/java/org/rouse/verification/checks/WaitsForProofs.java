@@ -64,7 +64,14 @@ final class WaitsForProofs {
             Attempt.Stage follows = locker == null ? null : locker.follows();
             if (commit.attempt().equals(locker)
                     && onlyWaits
-                    && troubles.unheard(device).longestGapUs(commit.decidedUs(), lock.endUs(history.endUs()))
+                    && troubles.unheard(device)
+                                    .longestGapUs(
+                                            isAtAnothersCall(commit, device, lock)
+                                                    ? Math.max(
+                                                            commit.decidedUs(),
+                                                            lock.taken().atUs())
+                                                    : commit.decidedUs(),
+                                            lock.endUs(history.endUs()))
                             > stepUs(device)) {
                 findings.add(
                         device.name() + " stayed locked while its stage waited for a proof",
@@ -80,6 +87,20 @@ final class WaitsForProofs {
                         device.name() + " was locked before the readings of its proof fitted", locker, lock.taken());
             }
         }
+    }
+
+    /**
+     * A left-out device never heard of its number, and votes under it when it is next called. The call was for another transaction if
+     * that had begun by then, and the lock went straight to it.
+     */
+    private boolean isAtAnothersCall(Commit commit, DeviceHistory device, LockSpan lock) {
+        return commit.attempt().ops().stream().anyMatch(op -> op.bag().equals(device.name()) && op.leftOut() != null)
+                && device.locks().stream()
+                        .filter(next -> next.taken().atUs() == lock.endUs(history.endUs()))
+                        .map(next -> history.attempt(next.taken().txn()))
+                        .anyMatch(other -> other != null
+                                && !other.equals(commit.attempt())
+                                && other.begunUs() <= lock.taken().atUs());
     }
 
     /** The shard had the last reading that it had shown, or a later one. */
