@@ -70,6 +70,11 @@ final class ShardItems {
                 peer.tell(peer.item().setOrphan(part.number()));
             }
         }
+        if (peer.hearsCalls() && member.getLoggedSample() > Math.max(1, peer.newestSample())) {
+            // Another gateway has heard a sample, which may have been a boot. A sleeper's phase is forgotten once it is
+            // silent.
+            peer.listenWindows().forget();
+        }
         peer.loggedNews |= peer.samples.log(member.getLoggedSample());
         peer.samples.all(nowUs).forEach(sample -> peer.tell(peer.item().setSample(sample)));
         UnaskedVotes.repeat(peer, nowUs);

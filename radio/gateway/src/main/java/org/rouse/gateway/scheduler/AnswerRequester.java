@@ -497,8 +497,10 @@ final class AnswerRequester {
                         > contact.brief().guardMs() * 1_000L;
     }
 
+    /** A routine probe can wait for a window. An acknowledgement cannot, since it has less time than a period may last. */
     private boolean isMetInWindows(long nowUs) {
-        return !peer.hearsCalls() || (partsAsked == 0 && rank == Rank.SPARE && peer.canWaitForWindow(nowUs));
+        return !peer.hearsCalls()
+                || (partsAsked == 0 && !overdue && rank == Rank.SPARE && peer.canWaitForWindow(nowUs));
     }
 
     private long windowUs(long nowUs) {

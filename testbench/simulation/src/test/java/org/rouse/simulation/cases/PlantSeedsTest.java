@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.DeviceLine;
+import org.rouse.record.RecordLine;
 import org.rouse.rules.Priority;
 
 /** What seeds of {@code soak --plant} have found, each cut down to its cause. A single quote stands for a double one. */
@@ -105,6 +106,42 @@ class PlantSeedsTest {
                 .play(80);
 
         assertThat(played.result("second").ops()).allMatch(op -> op.leftOut() == null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5_000, 6_500})
+    void aCommandShowsAsAppliedSoonAfterAJamThatHidItsAcknowledgement(int atMs) {
+        Played played = new Stage(folder)
+                .wakePeriodS(8)
+                .device("a/s", "sensor", "0")
+                .actuators("a/pump")
+                .rules(lines("rule go; when; rd a/s ('v', 1); do; put a/pump ('v', 1); end"))
+                .sample(atMs, "a/s", 1, "")
+                .fault("at: " + (atMs + 1_000) + "ms, do: jam, target: device a/pump, for: 14500ms")
+                .play(40);
+
+        assertThat(played.record().extras(RecordLine.ShownApplied.class))
+                .singleElement()
+                .matches(shown -> shown.atUs() > (atMs + 15_500) * 1_000L, "was hidden by the jam")
+                .matches(shown -> shown.atUs() < (atMs + 15_500 + 5_000) * 1_000L, "came within 5 s of its end");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 23, 26, 29, 32})
+    void aDeviceThatRestartedUnderTheBackupIsSoonFoundAfterAJam(int jammedS) {
+        Played played = new Stage(folder)
+                .withBackup("a/gw2")
+                .wakePeriodS(5)
+                .actuators("a/damper")
+                .fault("at: 5s, do: pause, target: gateway a/gw, for: 15s")
+                .fault("at: 12s, do: kill, target: device a/damper, for: 1300ms")
+                .fault("at: 40s, do: jam, target: device a/damper, for: " + jammedS + "s")
+                .request(41_000, "open", 20_000, lines("put a/damper ('v', 1) if able"))
+                .play(100);
+
+        assertThat(played.lines("a/damper", DeviceLine.Event.ACT))
+                .singleElement()
+                .matches(act -> act.atUs() < (40 + jammedS + 10) * 1_000_000L);
     }
 
     @Test
