@@ -63,6 +63,15 @@ class SiteTestsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"wired-fan", "bacnet-fan"})
+    void aWiredExampleLeavesNoDamperWideOpenWithoutItsFan(String example) {
+        assertThat(SiteTests.run(Path.of("../../examples", example, "site"), ""))
+                .hasSize(4)
+                .allSatisfy(outcome ->
+                        assertThat(outcome.passed()).as(outcome.text(true)).isTrue());
+    }
+
     @Test
     void aLabDoesWhatAnEngineerExpectsWhenPlantFailsOrAResetComesEarly() {
         assertThat(SiteTests.run(Path.of("src/test/resources/surprises"), ""))
