@@ -189,6 +189,7 @@
 - [A brief hold that a power cut had ended stayed listed](holds-and-stages/ended-brief-hold-stays-listed-and-blocks.md)
 - [A hold that had ended came back](holds-and-stages/ended-hold-returns.md)
 - [A queued event opened the gas after a safety rule took the one before it](holds-and-stages/event-behind-a-taken-one-undoes-safety.md)
+- [The examples left plant unsafe when a device failed](holds-and-stages/examples-with-failed-plant.md)
 - [A failover could end a long hold early](holds-and-stages/failover-ends-a-long-hold.md)
 - [A failover lost the alarm `exempted`](holds-and-stages/failover-loses-exempted.md)
 - [A client at another site changed a setting with no reason](holds-and-stages/far-put-bypasses-a-settings-guard.md)
@@ -549,6 +550,7 @@
 - [A device with unfinished business fell silent](radio/locked-device-never-asks.md)
 - [A gateway's old silence left a healthy device out](radio/old-silence-leaves-a-device-out.md)
 - [A device with many tuples was listed with old ones](radio/readings-lose-points-past-32-tuples.md)
+- [A device that came back from a jam was sought in its windows, and not called](radio/return-is-noticed-late.md)
 - [A `safety` call waited for seconds while badges swamped its cell](radio/safety-call-waits-in-a-swamped-cell.md)
 - [A sensor was blamed for a slow gateway](radio/sensor-blamed-for-a-slow-gateway.md)
 - [A device with no wake-up receiver and a very short period was never reached](radio/short-wake-period-never-met.md)
@@ -749,6 +751,7 @@
 - [A rule lost its turn at a promised point](testing/tests-step-round-a-bug-waiting.md)
 - [Tests stepped round a bug](testing/tests-step-round-a-bug.md)
 - [Tests that depended on timing](testing/tests-that-race.md)
+- [Three checks failed on legal histories of failing plant](testing/three-checks-of-failing-plant.md)
 - [`rouse verify` passed what it should have failed](testing/verify-is-blind.md)
 
 ## Transactions
