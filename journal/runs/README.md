@@ -26,6 +26,7 @@
 - [The health system with held stages](health-system-with-held-stages.md)
 - [The first hunt and fixes after 0.4.0](hunt-after-0.4.0.md)
 - [The last hunt before 0.4.1](last-hunt-before-0.4.1.md)
+- [A last reading of the changes before 0.5.0](last-reading-before-0.5.0.md)
 - [Is the check of latches as strict as the old one?](latch-check-confirmed.md)
 - [The promise check of 0.5.0](promise-check-of-0.5.0.md)
 - [The shard's records, the first bad days, and the chip](records-bad-days-and-the-chip.md)

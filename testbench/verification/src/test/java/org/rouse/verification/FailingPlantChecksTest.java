@@ -78,6 +78,7 @@ class FailingPlantChecksTest {
         order(leaveOut, 60_000);
         Attempt origin = plant.client(
                 1_000, NORMAL, "put a/fan ('v', 1); then; hold a/damper ('v', 0) for 3s as client:ann; " + BOTH);
+        plant.client(4_000, NORMAL, "hold a/damper ('v', 3) as client:ann");
         plant.aborts(supersededMs, null, new Attempt.Stage(origin.txn(), 1), "superseded", superseded);
         plant.leavesOut(
                 30_000,
@@ -85,6 +86,26 @@ class FailingPlantChecksTest {
                 1,
                 "out-of-service",
                 op -> op.bag().equals(DAMPER) && (op.claim() == null || leavesOutTheHold));
+
+        plant.judge(isLegal, Check.TRUE_ABSENCE, "one of its lines needed it");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            4000  | NORMAL | release a/damper ('v') as client:ann | true
+            4000  | SAFETY | put a/damper ('v', 3)                | true
+            4000  | NORMAL | put a/damper ('v', 3)                | false
+            4000  | NORMAL | hold a/damper ('v', 3) as client:bob | false
+            500   | NORMAL | hold a/damper ('v', 3) as client:ann | false
+            61000 | NORMAL | hold a/damper ('v', 3) as client:ann | false
+            """)
+    void anotherLinesLossDoesNotPassForATimedHolds(int rivalMs, Priority priority, String rival, boolean isLegal) {
+        order(true, 60_000);
+        Attempt origin = plant.client(
+                1_000, NORMAL, "put a/fan ('v', 1); then; hold a/damper ('v', 0) for 3s as client:ann; " + BOTH);
+        plant.client(rivalMs, priority, rival);
+        plant.aborts(5_000, null, new Attempt.Stage(origin.txn(), 1), "superseded", DAMPER);
+        plant.leavesOut(30_000, origin, 1, "out-of-service", op -> op.bag().equals(DAMPER) && op.claim() == null);
 
         plant.judge(isLegal, Check.TRUE_ABSENCE, "one of its lines needed it");
     }

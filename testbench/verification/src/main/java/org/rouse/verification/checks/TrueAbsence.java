@@ -93,7 +93,24 @@ final class TrueAbsence {
                 && commit.origin().followUps().stream()
                         .filter(followUp -> stage.equals(followUp.attempt().follows()))
                         .flatMap(followUp -> followUp.attempt().ops().stream())
-                        .noneMatch(op -> op.bag().equals(device) && TimedStage.isTimed(op));
+                        .noneMatch(op -> op.bag().equals(device) && TimedStage.isTimed(op))
+                && commit.origin().attempt().ops().stream()
+                        .filter(op -> op.stage() == stage.number() && op.bag().equals(device) && TimedStage.isTimed(op))
+                        .allMatch(hold -> wasReplaced(hold, commit));
+    }
+
+    /** A record of {@code superseded} names no line, so it may be of another on that device. */
+    private boolean wasReplaced(RecordedOp hold, Commit followUp) {
+        Commit origin = followUp.origin();
+        return history.commits().stream()
+                .filter(other -> !other.origin().equals(origin)
+                        && !history.surelyBefore(other.origin(), origin)
+                        && !history.surelyBefore(followUp, other))
+                .anyMatch(other -> other.attempt().ops().stream()
+                        .anyMatch(op -> ReplayedPlant.shareAPlace(op, hold)
+                                || (op.verb() == RecordedOp.Verb.PUT
+                                        && sources.priority(other) == Priority.SAFETY
+                                        && ReplayedPlant.shareAnOutput(op, hold))));
     }
 
     /** {@link ThenOrder} judges how long a follow-up waits. */
