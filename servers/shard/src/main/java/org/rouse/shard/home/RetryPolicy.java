@@ -145,6 +145,10 @@ final class RetryPolicy {
 
     void stopped(Script script, Progress why, int step, boolean hadAskedForVotes) {
         lastStop = why;
+        boolean ofALine = why.getStatus() == Progress.Status.UNMET || why.getStatus() == Progress.Status.FAILED;
+        if (ofALine && hadAskedForVotes && step >= script.early() && script.width() > 0) {
+            lateFailures.add(work, true);
+        }
         boolean rehearsedInVain = rehearsesAll && step >= script.early() && hadAskedForVotes;
         bindsAllEarly |=
                 why.getStatus() == Progress.Status.UNMET && (rehearsedInVain || step >= script.firstToRevisitABag());

@@ -206,7 +206,7 @@ final class Round {
             enter(RoundState.BINDING_EARLY);
         } else if (nextActionRehearsed < Math.min(script.early(), script.scoutable())) {
             bind(nextActionRehearsed++, Advance.Goal.REHEARSE);
-        } else {
+        } else if (!transaction.retryPolicy.probes() || !transaction.regainsHeadStart()) {
             state = state.to(RoundState.BINDING_EARLY);
             transaction.voting(true);
             for (BranchHandle branch : branches.all()) {
@@ -298,7 +298,7 @@ final class Round {
 
     void release() {
         if (nextStep > script.early() && script.width() > 0) {
-            home.lateFailures.add(transaction.work);
+            home.lateFailures.add(transaction.work, false);
         }
         end(RoundState.RELEASED);
         branches.abort();
@@ -306,6 +306,7 @@ final class Round {
 
     void committed() {
         end(RoundState.COMMITTED);
+        home.lateFailures.committed(transaction.work);
         branches.commitOwn();
         home.deliveries.deliver(transaction.id, transaction.work.owner());
         if (!script.far().puts().isEmpty()) {

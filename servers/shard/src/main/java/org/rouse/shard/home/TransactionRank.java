@@ -18,7 +18,9 @@ final class TransactionRank {
 
     private final Urgency urgency;
     private final Program program;
+    private final Rank first;
     private Rank rank;
+    private boolean gaveUpItsPlace;
     private boolean lacksHeadStart;
     /** It has regained its head start, and has yet to meet its lines with that. */
     private boolean isUnproven;
@@ -26,7 +28,8 @@ final class TransactionRank {
     TransactionRank(long sinceWallUs, Urgency urgency, TxnId id, Program program) {
         this.urgency = urgency;
         this.program = program;
-        rank = Rank.of(sinceWallUs, urgency, id);
+        first = Rank.of(sinceWallUs, urgency, id);
+        rank = first;
     }
 
     Rank rank() {
@@ -41,6 +44,7 @@ final class TransactionRank {
 
     /** Ranks the transaction for its next look. Only news of the device that it waits for is worth a head start. */
     void lookAgain(long wallUs, boolean deviceIsBack) {
+        gaveUpItsPlace = true;
         lacksHeadStart = !deviceIsBack;
         isUnproven = false;
         rank = deviceIsBack
@@ -56,13 +60,17 @@ final class TransactionRank {
     /**
      * A round has found that every line can be met. True if that gives it a better rank. Lines may be met only on top of a lesser
      * transaction, which the head start would push aside each time. So after vain head starts it follows that one instead.
+     *
+     * @param metABreaker it cannot afford to give way once its devices are awake, so it gets its age back too, whatever its priority
      */
-    boolean cameUnstuck(long wallUs) {
-        boolean regains = lacksHeadStart && urgency == Urgency.SAFETY && program.vainHeadStarts < MOST_VAIN_HEAD_STARTS;
+    boolean cameUnstuck(long wallUs, boolean metABreaker) {
+        boolean lacks = metABreaker ? gaveUpItsPlace : lacksHeadStart && urgency == Urgency.SAFETY;
+        boolean regains = lacks && program.vainHeadStarts < MOST_VAIN_HEAD_STARTS;
         isUnproven = regains;
         if (regains) {
+            gaveUpItsPlace = false;
             lacksHeadStart = false;
-            rank = Rank.of(wallUs, urgency, rank.txn());
+            rank = metABreaker ? first : Rank.of(wallUs, urgency, rank.txn());
         } else {
             program.vainHeadStarts = 0;
         }

@@ -29,6 +29,7 @@ import org.rouse.shard.state.Lists;
  * <p>A branch does not wait for an older one that it conflicts with. It binds on top of it and is decided after it,
  * so a hot tuple costs no round trip for each user. It queues only behind a claim that is not sealed, was crowded out or defers,
  * a younger holder, a full chain, one of the {@link CounterBatches}, a change of a setting that it reads, or an older branch that is queued for one of its bags.
+ * One that has met its breaker also queues behind any other whose fall would be its own.
  *
  * <p>Every wait is thus for an older branch, for one that itself waits only for votes, or for a younger one that is made to give way after a short while. So no
  * cycle of waits lasts, within a shard or across several, and the oldest branch always gets through.
@@ -241,6 +242,7 @@ final class Admission {
     }
 
     private void stopForDoubt(Branch branch, String bag) {
+        branch.gaveWayIn = bag;
         onStopped.accept(
                 branch,
                 branch.stop(
@@ -285,6 +287,11 @@ final class Admission {
                 || (commands && holder.waitsOnlyForVotes && holder.urgency == branch.urgency);
     }
 
+    /** A branch falls with the one that it rests on. A rule that has met its breaker cannot afford that, so it queues instead. */
+    private static boolean mayRestOn(Branch branch, Branch holder) {
+        return !branch.request.getProbed() || branch.request.getCause() == holder.request.getCause();
+    }
+
     private boolean claim(Branch branch, Binder.Bound bound, List<String> settings, Set<Branch> obstacles) {
         if (branch.request.getGoal() != Advance.Goal.REHEARSE) {
             Set<Branch> predecessors = new LinkedHashSet<>();
@@ -302,20 +309,22 @@ final class Admission {
                                     || takesInTurn(claim, branch, effect)
                                     || (full && claim.device != null))) {
                         boolean commands = effect instanceof Effect.Put command && command.replaces();
+                        // Which of a step's commands stand depends on the commands before it.
+                        boolean rests = (!commands || claim.movesHolds || branch.kind == WorkKind.LOOP_STEP)
+                                && !(effect instanceof Effect.Put && claim.device == null);
                         boolean follows = !full
                                 && mayFollow(branch, claim.branch, commands)
-                                && !counterBatches.waitsFor(branch, claim);
+                                && !counterBatches.waitsFor(branch, claim)
+                                && (!rests || mayRestOn(branch, claim.branch));
                         (follows ? predecessors : obstacles).add(claim.branch);
-                        // Which of a step's commands stand depends on the commands before it.
-                        if ((!commands || claim.movesHolds || branch.kind == WorkKind.LOOP_STEP)
-                                && !(effect instanceof Effect.Put && claim.device == null)) {
+                        if (rests) {
                             restsOn.add(claim.branch);
                         }
                     }
                 }
             }
             for (BagClaim claim : bound.passed()) {
-                boolean follows = mayFollow(branch, claim.branch, false) && !counterBatches.waitsFor(branch, claim);
+                boolean follows = mayFollow(branch, claim.branch, false) && !counterBatches.waitsFor(branch, claim) && mayRestOn(branch, claim.branch);
                 (follows ? predecessors : obstacles).add(claim.branch);
                 restsOn.add(claim.branch);
             }

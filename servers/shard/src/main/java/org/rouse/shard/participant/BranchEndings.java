@@ -104,6 +104,7 @@ final class BranchEndings {
                 } else if (successor.end == null) {
                     successor.end = successor.lost(successor.working().getBag(), "a transaction before it let go");
                     successor.gaveWayIn = successor.firstBagAmong(branch.claims.keySet());
+                    successor.fellWithItsRule = successor.request.getCause() == branch.request.getCause();
                     listener.lost(successor.end);
                     doomed.add(successor);
                 }

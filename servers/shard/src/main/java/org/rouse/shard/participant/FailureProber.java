@@ -103,8 +103,7 @@ final class FailureProber {
             if (last != null && branch.request.getWidth() >= last.width) {
                 forget(cause);
             }
-        } else if ((branch.request.getWidth() > 0 && branch.wantsVotes())
-                || branch.claims.values().stream().anyMatch(BagClaim::wasAsked)) {
+        } else if (wokeDevices(branch) && (last == null || !branch.fellWithItsRule)) {
             Failure failure = new Failure();
             failure.beganUs = branch.beganUs;
             failure.width = branch.request.getWidth();
@@ -116,6 +115,11 @@ final class FailureProber {
             failure.suspects = suspects.of(branch, last == null ? List.of() : last.suspects);
             remember(cause, failure);
         }
+    }
+
+    private static boolean wokeDevices(Branch branch) {
+        return (branch.request.getWidth() > 0 && branch.wantsVotes())
+                || branch.claims.values().stream().anyMatch(BagClaim::wasAsked);
     }
 
     void read(String device, Entry reading) {

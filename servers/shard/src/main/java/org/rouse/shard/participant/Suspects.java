@@ -12,6 +12,8 @@ import org.rouse.messages.proto.Reason;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.leading.Rank;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.LeftOut;
 import org.rouse.tuples.Entry;
@@ -99,7 +101,7 @@ final class Suspects {
 
     private @Nullable Suspect named(Branch branch, List<Suspect> earlier) {
         if (branch.gaveWayIn != null) {
-            return new Rival(branch.gaveWayIn, DeviceLines.level(branch.urgency));
+            return new Rival(branch.gaveWayIn, branch);
         }
         Progress end = branch.end;
         for (BagClaim claim : branch.claims.values()) {
@@ -231,13 +233,18 @@ final class Suspects {
         }
     }
 
-    /** The other users of a bag. One of the rule's own priority, or one that only looks, is a rival only while somebody has to give way. */
+    /**
+     * The more urgent users of a bag. The rule's next round has its age and rests on nobody, so it need not wait for those that age
+     * beats: all but {@code safety} in a store bag. A device's newer reading goes by urgency alone.
+     */
     private final class Rival extends Suspect {
         private final int level;
+        private final Rank rank;
 
-        Rival(String bag, int level) {
+        Rival(String bag, Branch loser) {
             super(Reason.BUDGET, bag, "it keeps having to give way here");
-            this.level = level;
+            level = DeviceLines.level(loser.urgency);
+            rank = loser.rank;
             signUs = context.steadyUs();
         }
 
@@ -249,7 +256,8 @@ final class Suspects {
 
         @Override
         void used(Branch other) {
-            if (bag.equals(other.gaveWayIn) || (DeviceLines.level(other.urgency) > level && other.wantsVotes())) {
+            boolean beatsAge = other.urgency == Urgency.SAFETY || context.plan().devices().containsKey(bag);
+            if (DeviceLines.level(other.urgency) > level && other.wantsVotes() && (beatsAge || other.rank.isBefore(rank))) {
                 signUs = context.steadyUs();
             }
         }
