@@ -8,6 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.shard.leading.Rank;
 
 class TransactionRankTest {
     @ParameterizedTest
@@ -36,7 +37,20 @@ class TransactionRankTest {
         safety.lookAgain(100_000_000, false);
         assertThat(safety.rank()).isGreaterThan(ordinary.rank());
 
-        safety.cameUnstuck(100_000_000);
+        safety.cameUnstuck(100_000_000, false);
         assertThat(safety.rank()).isLessThan(ordinary.rank());
+    }
+
+    @Test
+    void aRuleBehindItsBreakerLooksAsTheYoungestAndHasItsAgeBackForItsRound() {
+        TransactionRank rule = new TransactionRank(
+                0, Urgency.NORMAL, TxnId.newBuilder().setCounter(1).build(), new Program(List.of(), List.of()));
+        Rank first = rule.rank();
+        rule.lookAgain(3_000_000, false);
+        assertThat(rule.rank().atUs()).isEqualTo(3_000_000);
+
+        assertThat(rule.cameUnstuck(3_000_000, true)).isTrue();
+        assertThat(rule.rank()).isEqualTo(first);
+        assertThat(rule.cameUnstuck(3_000_000, true)).as("a second time").isFalse();
     }
 }

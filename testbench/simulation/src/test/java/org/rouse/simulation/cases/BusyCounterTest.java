@@ -81,7 +81,7 @@ class BusyCounterTest {
     @Test
     void aRuleWithABacklogWaitsOutItsSafetyRivalAndIsThenServed(@TempDir Path folder) {
         Stage stage = new Stage(folder)
-                .allowanceUa(0.5)
+                .allowanceUa(0.2)
                 .eventForGood("a/button")
                 .path(6, 0.1)
                 .actuators("a/fan")
@@ -91,7 +91,7 @@ class BusyCounterTest {
         for (int press = 1; press <= 3; press++) {
             stage.sample(2_000 + 10L * press, "a/button", press, "");
         }
-        for (int atMs = 1_000; atMs < 60_000; atMs += 80) {
+        for (int atMs = 1_000; atMs < 60_000; atMs += 30) {
             stage.request(atMs, "k" + atMs, Priority.SAFETY, "get a/census (?n); put a/census (?n + 1)");
         }
 
