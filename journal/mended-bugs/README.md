@@ -152,6 +152,7 @@
 
 ## Batteries
 
+- [After an outage, rules wait for a busy counter to calm down](batteries/breaker-waits-for-a-busy-counter.md)
 - [A device with a tiny allowance refused work before its account was empty](batteries/budget-refuses-after-the-faults.md)
 - [A busy door stopped opening](batteries/busy-door-stays-shut.md)
 - [A gateway called a device for as long as the log stalled](batteries/calls-go-on-while-the-log-stalls.md)

@@ -3,7 +3,6 @@
 `journal/index` writes this page.
 
 - [A part shows `pending` for over 5 s after its device has acted (open)](applied-shown-late.md)
-- [After an outage, rules wait for a busy counter to calm down](breaker-waits-for-a-busy-counter.md)
 - [Collisions collapsed a cell](collisions-collapse-a-cell.md)
 - [A gateway that fell behind never caught up](gateway-overload.md)
 - [Timed holds end 1.035 s apart after a session opens on a slow link](holds-end-apart-on-a-slow-link.md)

@@ -5,7 +5,7 @@ Every run had four cores of a machine whose load was about twice its 32, and som
 
 ## Still open
 
-- **`--long` failed `keeps-serving` in both runs**, and the second did not recover in time: [breaker-waits-for-a-busy-counter](../open-bugs/breaker-waits-for-a-busy-counter.md), and on far links [then-falls-behind](../open-bugs/then-falls-behind.md).
+- **`--long` failed `keeps-serving` in both runs**, and the second did not recover in time: [breaker-waits-for-a-busy-counter](../mended-bugs/batteries/breaker-waits-for-a-busy-counter.md), and on far links [then-falls-behind](../open-bugs/then-falls-behind.md).
 - `rejoins-in-time` failed in four runs, at 5.1 to 7.0 s in the cases that were printed. It is promised only with enough processor time, and in the two that were looked at the cores were 95% busy or more. All four had the wing, which adds a shard and four processes.
 - No whole `--drills` has run since its mends below. `--clocks`, `--peak` and five coordinators have not run with the wing.
 

@@ -9,7 +9,7 @@
 
 **Bad days.**
 
-- After long outages the breaker held rules on a busy counter back for [11 minutes](../open-bugs/breaker-waits-for-a-busy-counter.md), and their buttons lost 265 presses, with an alarm. `--long` failed `keeps-serving` in all three runs.
+- After long outages the breaker held rules on a busy counter back for [11 minutes](../mended-bugs/batteries/breaker-waits-for-a-busy-counter.md), and their buttons lost 265 presses, with an alarm. `--long` failed `keeps-serving` in all three runs.
 - [The quarter of the health system](health-system-in-turns.md) lost 43 firings under faults, at 1.43 times its calm p99, and only with twice the cores. With the usual cores it lost 10,671. So the whole was not run.
   The earlier build lost as many on the same machines.
 - `LongShortageTest` at an eighth and `then-falls-behind` are still expected failures.

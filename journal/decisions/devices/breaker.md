@@ -52,7 +52,7 @@ The breaker opens when three rounds in a row have failed, whatever the cause, an
 | A gateway or shard that is short of processor time, or a cell too busy for a vote | it has had room for 2 s. `manual` and `safety` do not wait for that. |
 | A silent device | it has been heard, 2 s ago. |
 | A device whose vote came late | it answers a ping within a second. After two slow answers it is pinged every 20 to 80 s. |
-| A rival | no more urgent transaction has used the bag for half a second, and nobody has had to give way there. |
+| A rival | no more urgent transaction has used the bag for half a second. In a store bag only `safety` counts, and those that are older than the rule. [The rule then takes the bag first](../../mended-bugs/batteries/breaker-waits-for-a-busy-counter.md). |
 | A restless reading | it has been steady for 2 s. One that only has to fit a pattern may move inside it. |
 | A late line, such as an `if` on a counter | it can be bound. It is now bound before anybody is woken. |
 | Events that a device has kept through a power cut, against a `none` | the point's `expires_s` has passed since the first refusal. |
