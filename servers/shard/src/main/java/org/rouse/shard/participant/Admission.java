@@ -324,7 +324,9 @@ final class Admission {
                 }
             }
             for (BagClaim claim : bound.passed()) {
-                boolean follows = mayFollow(branch, claim.branch, false) && !counterBatches.waitsFor(branch, claim) && mayRestOn(branch, claim.branch);
+                boolean follows = mayFollow(branch, claim.branch, false)
+                        && !counterBatches.waitsFor(branch, claim)
+                        && mayRestOn(branch, claim.branch);
                 (follows ? predecessors : obstacles).add(claim.branch);
                 restsOn.add(claim.branch);
             }

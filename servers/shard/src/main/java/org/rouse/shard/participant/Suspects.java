@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Reason;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.Rank;
-import org.rouse.messages.proto.Urgency;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.LeftOut;
 import org.rouse.tuples.Entry;
@@ -256,8 +256,11 @@ final class Suspects {
 
         @Override
         void used(Branch other) {
-            boolean beatsAge = other.urgency == Urgency.SAFETY || context.plan().devices().containsKey(bag);
-            if (DeviceLines.level(other.urgency) > level && other.wantsVotes() && (beatsAge || other.rank.isBefore(rank))) {
+            boolean beatsAge =
+                    other.urgency == Urgency.SAFETY || context.plan().devices().containsKey(bag);
+            if (DeviceLines.level(other.urgency) > level
+                    && other.wantsVotes()
+                    && (beatsAge || other.rank.isBefore(rank))) {
                 signUs = context.steadyUs();
             }
         }
