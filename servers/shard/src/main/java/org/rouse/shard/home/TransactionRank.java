@@ -66,9 +66,9 @@ final class TransactionRank {
     boolean cameUnstuck(long wallUs, boolean metABreaker) {
         boolean lacks = metABreaker ? gaveUpItsPlace : lacksHeadStart && urgency == Urgency.SAFETY;
         boolean regains = lacks && program.vainHeadStarts < MOST_VAIN_HEAD_STARTS;
+        gaveUpItsPlace &= !metABreaker;
         isUnproven = regains;
         if (regains) {
-            gaveUpItsPlace = false;
             lacksHeadStart = false;
             rank = metABreaker ? first : Rank.of(wallUs, urgency, rank.txn());
         } else {
