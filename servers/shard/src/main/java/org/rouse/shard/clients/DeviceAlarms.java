@@ -3,6 +3,7 @@ package org.rouse.shard.clients;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -84,17 +85,7 @@ final class DeviceAlarms {
             }
             troubled.forEach(device -> alarms.addAll(ofDevice(device)));
         }
-        for (String device : context.state().staged().leftOutDevices()) {
-            List<StagedPart> owed = LeftOut.owedTo(context.state(), device);
-            if (!owed.isEmpty()) {
-                alarms.add(alarm(
-                        "left-out",
-                        device,
-                        DeviceStory.owed(context.state(), owed.get(owed.size() - 1))
-                                + (owed.size() > 1 ? " (and " + (owed.size() - 1) + " more)" : ""),
-                        owed.get(0).getSinceSteadyUs()));
-            }
-        }
+        alarms.addAll(leftOut(context.state().staged().leftOutDevices()));
         context.batteryAdmission()
                 .overspending()
                 .forEach((device, spending) -> alarms.add(overspending(device, spending)));
@@ -110,6 +101,23 @@ final class DeviceAlarms {
                         "the rule needs " + first + ", whose health is " + fitness(first)
                                 + (unfit.size() > 1 ? " (and " + (unfit.size() - 1) + " more)" : ""),
                         context.state().device(first).diagnosedUs()));
+            }
+        }
+        return alarms;
+    }
+
+    /** One for each of these devices that is owed a command. */
+    List<Alarm> leftOut(Collection<String> devices) {
+        List<Alarm> alarms = new ArrayList<>();
+        for (String device : devices) {
+            List<StagedPart> owed = LeftOut.owedTo(context.state(), device);
+            if (!owed.isEmpty()) {
+                alarms.add(alarm(
+                        "left-out",
+                        device,
+                        DeviceStory.owed(context.state(), owed.get(owed.size() - 1))
+                                + (owed.size() > 1 ? " (and " + (owed.size() - 1) + " more)" : ""),
+                        owed.get(0).getSinceSteadyUs()));
             }
         }
         return alarms;

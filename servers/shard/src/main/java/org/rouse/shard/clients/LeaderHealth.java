@@ -70,6 +70,8 @@ public final class LeaderHealth {
         this.home = home;
         this.expiry = expiry;
         this.rewrites = rewrites;
+        // No entry is proposed before the tasks of its event are done, so the alarm is part of the commit.
+        context.onLeftOut(devices -> context.agenda().soon(() -> logged.open(deviceAlarms.leftOut(devices))));
     }
 
     public void tick() {

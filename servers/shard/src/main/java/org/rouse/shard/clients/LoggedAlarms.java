@@ -1,7 +1,7 @@
 package org.rouse.shard.clients;
 
-import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,7 +79,14 @@ final class LoggedAlarms {
     private Listing proposed;
     private Listing committed;
 
-    private record Listing(long changes, List<Alarm> alarms, List<Shelving> shelvings) {}
+    /** The committed one also follows each alarm that a later entry opens, changes or closes. */
+    private record Listing(long changes, Map<Id, Alarm> alarms, List<Shelving> shelvings) {}
+
+    private record Id(long raised, long condition) {
+        static Id of(Alarm alarm) {
+            return new Id(alarm.getId(), alarm.getConditionId());
+        }
+    }
 
     /** The state must hold only what is committed. */
     LoggedAlarms(
@@ -98,6 +105,19 @@ final class LoggedAlarms {
                 .forEach(alarm -> unnoticed.add(alarm.getConditionId()));
         committed = listing();
         proposed = committed;
+        context.state().conditions().observe(this::showWithItsEntry);
+        context.state().alarms().observe(this::showWithItsEntry);
+    }
+
+    /** Logs those of these conditions that are not open, without waiting for the next look. */
+    void open(List<Alarm> seen) {
+        Set<String> subjects = seen.stream().map(Alarm::getSubject).collect(Collectors.toSet());
+        List<Alarm> known = context.state().conditions().all().stream()
+                .filter(alarm -> subjects.contains(alarm.getSubject()))
+                .toList();
+        List<Alarm> begun = new ConditionChanges(known, seen, context.loop().wallUs())
+                .news().stream().filter(alarm -> alarm.getConditionId() == 0).toList();
+        record(begun, List.of(), List.of());
     }
 
     void tick() {
@@ -141,7 +161,7 @@ final class LoggedAlarms {
     }
 
     List<Alarm> shown() {
-        return committed.alarms.stream()
+        return committed.alarms.values().stream()
                 .map(alarm -> isUnconfirmed(alarm.getConditionId())
                         ? alarm.toBuilder().setUnconfirmed(true).build()
                         : alarm)
@@ -273,6 +293,19 @@ final class LoggedAlarms {
         }
     }
 
+    /** A listing waits for all that is in the log when it is made, which may be much more than the entry that a client has been told of. */
+    private void showWithItsEntry(@Nullable Alarm before, @Nullable Alarm after) {
+        Alarm next = after == null ? null : described(after);
+        context.log().afterCommit(() -> {
+            if (before != null && (next == null || !Id.of(next).equals(Id.of(before)))) {
+                committed.alarms.remove(Id.of(before));
+            }
+            if (next != null) {
+                committed.alarms.put(Id.of(next), next);
+            }
+        });
+    }
+
     private static long changes(LeaderContext context) {
         return context.state().conditions().changes()
                 + context.state().alarms().changes()
@@ -280,13 +313,9 @@ final class LoggedAlarms {
     }
 
     private Listing listing() {
-        List<Alarm> alarms = new ArrayList<>(context.state().conditions().all());
-        for (Alarm alarm : context.state().alarms().all()) {
-            boolean isOfAnEarlierVersion = !alarm.getCauseEnded() && !RaisedAlarms.lasts(alarm);
-            alarms.add(
-                    isOfAnEarlierVersion ? alarm.toBuilder().setCauseEnded(true).build() : alarm);
-        }
-        alarms.replaceAll(this::described);
+        Map<Id, Alarm> alarms = new LinkedHashMap<>();
+        context.state().conditions().all().forEach(alarm -> alarms.put(Id.of(alarm), described(alarm)));
+        context.state().alarms().all().forEach(alarm -> alarms.put(Id.of(alarm), described(alarm)));
         return new Listing(
                 changes(context),
                 alarms,
@@ -296,7 +325,10 @@ final class LoggedAlarms {
     }
 
     private Alarm described(Alarm alarm) {
-        Alarm.Builder described = AlarmPolicies.described(alarm, context.state());
+        boolean isOfAnEarlierVersion =
+                alarm.getConditionId() == 0 && !alarm.getCauseEnded() && !RaisedAlarms.lasts(alarm);
+        Alarm.Builder described = AlarmPolicies.described(
+                isOfAnEarlierVersion ? alarm.toBuilder().setCauseEnded(true).build() : alarm, context.state());
         described.addAllAlsoRoutes(wideRoutes.of(described.build(), context.plan()));
         return (described.hasShelved() ? described.setShelved(dated(context, described.getShelved())) : described)
                 .build();

@@ -1,5 +1,6 @@
 package org.rouse.shard.leading;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class LeaderContext {
     private final DutyGuard duties;
     private final Ticker ticker;
     private final Intake intake;
+    private Consumer<List<String>> onLeftOut = devices -> {};
     private long serial;
     private @Nullable String halted;
     private long haltedWallUs;
@@ -99,10 +101,20 @@ public final class LeaderContext {
             }
 
             @Override
+            public void leftOut(List<String> devices) {
+                onLeftOut.accept(devices);
+            }
+
+            @Override
             public void decided(Decided decided) {
                 trace.logged(decided.getDecision());
             }
         });
+    }
+
+    /** The listener is given the devices whose commands a fact has left out. */
+    public void onLeftOut(Consumer<List<String>> listener) {
+        onLeftOut = listener;
     }
 
     public String building() {

@@ -81,6 +81,9 @@ public final class ShardState {
 
         /** A commit with {@code then} has moved on. */
         default void stagesChanged(TxnId txn) {}
+
+        /** A commit has {@linkplain LeftOut left out} its commands to these devices. */
+        default void leftOut(List<String> devices) {}
     }
 
     public ShardState() {
@@ -200,7 +203,7 @@ public final class ShardState {
             shardBags.feed().forgetNews();
         }
         excursions.follow(this, fact, listener);
-        staged.endFact(listener::stagesChanged);
+        staged.endFact(listener);
     }
 
     public Parcels parcels() {

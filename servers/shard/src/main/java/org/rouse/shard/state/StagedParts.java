@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -48,6 +47,7 @@ public final class StagedParts {
     private final Map<TxnId, Set<String>> bagsByTxn = new LinkedHashMap<>();
     private final Set<String> leftOutDevices = new LinkedHashSet<>();
     private final Set<TxnId> changed = new LinkedHashSet<>();
+    private final List<String> justLeftOut = new ArrayList<>();
 
     StagedParts(ShardState state) {
         this.state = state;
@@ -182,6 +182,7 @@ public final class StagedParts {
         List<StagedPart> parts = byBag.computeIfAbsent(part.getBag(), any -> new ArrayList<>(2));
         parts.add(placeOf(parts, former), part);
         leftOutDevices.add(part.getBag());
+        justLeftOut.add(part.getBag());
         sweep(part.getBag());
     }
 
@@ -411,10 +412,14 @@ public final class StagedParts {
         leftOutDevices.clear();
     }
 
-    void endFact(Consumer<TxnId> onChange) {
+    void endFact(ShardState.Listener listener) {
         if (!changed.isEmpty()) {
-            changed.forEach(onChange);
+            changed.forEach(listener::stagesChanged);
             changed.clear();
+        }
+        if (!justLeftOut.isEmpty()) {
+            listener.leftOut(List.copyOf(justLeftOut));
+            justLeftOut.clear();
         }
     }
 
