@@ -45,6 +45,7 @@
 - [The history listed lost commits after forcing](alarms-and-records/history-wrong-after-forcing.md)
 - [A replay of much audit can exhaust the heap](alarms-and-records/large-audit-fills-the-heap-at-a-restart.md)
 - [A late timed match was silent while its rule waited for a device's health](alarms-and-records/late-timed-match-in-a-health-wait-is-silent.md)
+- [A status could lack the alarm of a commit](alarms-and-records/left-out-alarm-is-late.md)
 - ["May have missed a match" is raised though no detector died (meant)](alarms-and-records/live-detector-is-called-silent.md)
 - [A lost notice of a change raised a false alarm (mended)](alarms-and-records/lost-cov-notice-raises-a-false-alarm.md)
 - [A power cut took the news of a lost event](alarms-and-records/lost-event-unreported.md)
@@ -445,6 +446,7 @@
 - [A match behind a reading without a date had no record](matches-and-time/match-behind-an-undated-reading.md)
 - [One match committed twice after a failover](matches-and-time/match-commits-twice-after-failover.md)
 - [A match that passes between two buildings' bags fires twice](matches-and-time/match-handed-between-buildings-fires-twice.md)
+- [A commit was marked as a possible repeat though its sensors had answered](matches-and-time/needless-doubt.md)
 - [New equipment joined as overridden](matches-and-time/new-equipment-joins-as-overridden.md)
 - [A match that began just after its sensor's restart was superseded by an older `safety` put](matches-and-time/new-match-after-a-restart-is-superseded.md)
 - [A new request beside a reading counts as a returned token](matches-and-time/new-request-is-superseded.md)

@@ -161,6 +161,15 @@ final class TestCampus implements ShardHost {
         log(plan.getBuilding()).shard().install(plan.build());
     }
 
+    /** Installs a site in which two devices of one building have each other's names. */
+    void installWithNamesExchanged(String one, String other, String... rules) {
+        version++;
+        BuildingPlan.Builder plan = plan(Names.building(one), rules).toBuilder();
+        Map<String, String> names = Map.of(one, other, other, one);
+        plan.getDevicesBuilderList().forEach(spec -> spec.setName(names.getOrDefault(spec.getName(), spec.getName())));
+        log(plan.getBuilding()).shard().install(plan.build());
+    }
+
     TestLog log(String building) {
         return requireNonNull(logs.get(building));
     }

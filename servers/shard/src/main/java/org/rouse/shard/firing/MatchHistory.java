@@ -245,6 +245,13 @@ final class MatchHistory {
         hasNews = true;
     }
 
+    /** Logs how far the lines have been heard, which otherwise waits for their next step. */
+    void logWatermarks() {
+        if (!hasNews && needsTheLog()) {
+            log();
+        }
+    }
+
     /** Ends a review. Nothing after {@code neededUs} is forgotten. The commits before a forgotten doubt go with it, or a later one would pass for a repeat. */
     void close(long neededUs, List<AmbiguousMatches.Takeover> doubts) {
         if (!hasNews && !timeline.tracks.isEmpty()) {

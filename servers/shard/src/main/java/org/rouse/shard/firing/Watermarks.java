@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.rouse.messages.CellAddress;
 import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.GatewayItem;
@@ -47,6 +48,9 @@ public final class Watermarks {
 
     private final Set<WatermarkQueries> waiting = new LinkedHashSet<>();
 
+    /** The devices of the plan under which the hearings were made. */
+    private Map<String, DeviceSpec> sources = Map.of();
+
     private long allGapsInPauses;
 
     private static final class Hearing {
@@ -64,10 +68,21 @@ public final class Watermarks {
         this.cells = cells;
     }
 
-    /** A name may have passed to another device. */
+    /** Forgets the words of each name that may have passed to another unit. Of another building's names that cannot be told. */
     void followPlan() {
-        hearings.clear();
+        hearings.keySet().removeIf(bag -> !isStillItsSource(bag));
+        sources = context.plan().devices();
         askedAbroad.clear();
+    }
+
+    private boolean isStillItsSource(String bag) {
+        DeviceSpec before = sources.get(bag);
+        DeviceSpec now = context.plan().devices().get(bag);
+        return before != null
+                && now != null
+                && CellAddress.of(before).equals(CellAddress.of(now))
+                && before.getReplacements() == now.getReplacements()
+                && before.getPointsList().equals(now.getPointsList());
     }
 
     /** Whether the line reads what a device senses, or a bag of another building. */
