@@ -15,6 +15,7 @@ import org.rouse.hardware.datagram.CellHub;
 import org.rouse.hardware.datagram.RemoteDevice;
 import org.rouse.scenario.Link;
 import org.rouse.scenario.Settings;
+import org.rouse.tether.Bundler;
 import org.rouse.tether.Datagram;
 import org.rouse.tether.DatagramCodec;
 import org.rouse.tether.DatagramSink;
@@ -33,7 +34,7 @@ class RemoteRadiosTest {
     private final RemoteRadio radio = new RemoteRadio(rig.clock, "gw", "backup", toHub(this::toRadio));
     private final RemoteDevice device =
             new RemoteDevice(rig.clock, "gw", lone, FrameFormat.QUEUE, rig.bench, toHub(this::toDevice));
-    private boolean deviceHearsCell = true;
+    private DatagramSink toLoneDevice = device::receive;
 
     RemoteRadiosTest() {
         hub.host(rig.cell, List.of("gw", "backup"));
@@ -170,11 +171,22 @@ class RemoteRadiosTest {
 
     @Test
     void aLoneDeviceWhoseReportIsLostDoesNotWaitForEver() {
-        deviceHearsCell = false;
+        toLoneDevice = lost -> {};
         rig.probe(0).onSample = board -> board.send(frame(1));
         device.devices().stimulate(stimulus(1, 0, "d0", "ppm", 1));
         rig.clock.advance(SECOND_US);
         assertThat(rig.probe(0).dropped).hasSize(1);
+    }
+
+    @Test
+    void aLoneDeviceHearsAHubThatAnswersInBundles() {
+        toLoneDevice = new Bundler(rig.clock, device::receive);
+        rig.probe(0).onCall = board -> board.send(frame(1));
+        radio.wake(1, List.of(WakeAddress.CELL));
+        rig.clock.advance(100_000);
+
+        assertThat(ear.frames).hasSize(1);
+        assertThat(rig.probe(0).left).hasSize(1);
     }
 
     @Test
@@ -214,8 +226,6 @@ class RemoteRadiosTest {
     }
 
     private void toDevice(byte[] bytes) {
-        if (deviceHearsCell) {
-            device.receive(bytes);
-        }
+        toLoneDevice.send(bytes);
     }
 }

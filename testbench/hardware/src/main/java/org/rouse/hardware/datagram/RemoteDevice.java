@@ -11,6 +11,7 @@ import org.rouse.hardware.FrameFormat;
 import org.rouse.hardware.Physics;
 import org.rouse.hardware.Station;
 import org.rouse.platform.Loop;
+import org.rouse.tether.Bundler;
 import org.rouse.tether.CellLink;
 import org.rouse.tether.Datagram;
 import org.rouse.tether.DatagramSink;
@@ -48,8 +49,15 @@ public final class RemoteDevice {
         return rack;
     }
 
-    /** Returns false, having done nothing, if the datagram is malformed or for another radio. */
-    public boolean receive(byte[] datagram) {
+    /**
+     * Ignores what is malformed or for another radio. The hub answers in bundles if another radio had this port before, as one that
+     * was killed may have.
+     */
+    public void receive(byte[] bytes) {
+        Bundler.unpack(bytes, this::take);
+    }
+
+    private void take(byte[] datagram) {
         Datagram.Body body = link.open(datagram).orElse(null);
         if (body instanceof Datagram.Arrived arrived) {
             agenda.input(() -> station.frameArrives(arrived.frame()));
@@ -57,10 +65,7 @@ public final class RemoteDevice {
             agenda.input(() -> station.callArrives(call.addresses()));
         } else if (body instanceof Datagram.Sent sent) {
             agenda.input(() -> report(sent.ticket(), sent.left()));
-        } else {
-            return false;
         }
-        return true;
     }
 
     private void send(Frame frame, Antenna.Sender sender) {
