@@ -747,6 +747,7 @@
 - [An expectation missed a short change](testing/expectation-misses-a-short-change.md)
 - [A later commit was credited to an expected firing that never happened](testing/expects-does-not-fail.md)
 - [independent-check-misjudges](testing/independent-check-misjudges.md)
+- [A simulated device in its own process could be deaf for good](testing/lone-device-cannot-read-bundles.md)
 - [Random histories with jams lost a match, and recorded some that never were](testing/match-oracle.md)
 - [The judge called skipped readings false misses in a run that was cut short](testing/peak-records-a-false-miss.md)
 - [The seeded simulation recorded faults as worse than they were](testing/soak-excuses-too-much.md)

@@ -2,6 +2,7 @@
 
 `journal/index` writes this page.
 
+- [A healthy valve's window is missed for 30 s](a-window-is-missed-again-and-again.md)
 - [A part shows `pending` for over 5 s after its device has acted (open)](applied-shown-late.md)
 - [Collisions collapsed a cell](collisions-collapse-a-cell.md)
 - [A gateway that fell behind never caught up](gateway-overload.md)

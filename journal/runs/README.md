@@ -5,6 +5,7 @@
 - [An hour at the peak, on real processes](an-hour-at-the-peak.md)
 - [Which of the checks' excuses the promises allow](audit-of-excuses.md)
 - [The nine scripts of bad days](bad-days-scripts.md)
+- [A blackout, sick gateways and overload, on 0.5.0](blackout-and-overload.md)
 - [Trying to break proofs, `if able`, out of service, early events and labels](breaking-failing-plant.md)
 - [Trying to break held stages](breaking-held-stages.md)
 - [Trying to break the fixes for bad days](breaking-the-bad-day-fixes.md)
