@@ -35,3 +35,18 @@ It is now the known issue `discard-is-unrecorded`. A mend would write the record
 | A gateway calls a device that owes an acknowledgement (`96e476915`). | It changes only when a frame goes. In one simulation a pump was jammed for 30 minutes from its commit. It spent 34,939 µC against 34,833 before, and its three neighbours exactly the same. A device that hears calls but is not heard was not tried. |
 | A roster with unheard samples makes a gateway forget a phase (`96e476915`). | It happens once for those samples, since the same roster logs them, and only to a device that can be called. |
 | The examples shut a failed fan's dampers (`ad9d74cbf`). | No fault found. `supply-failed` also takes a fan that an operator has stopped for two minutes for a failed one, and then waits for a restart. |
+| A rule behind its breaker queues for a counter, and gets its age back (`7732bd679`, `16fe9fcf8`). | No wrong answer found. It only turns a chain into a wait, and each round still ranks a firing after the one before it. Its rounds are charged as before. One that reads sensors forgets its vain head starts, so the breaker alone limits those. |
+| An alarm shows with its commit (`90708caf2`). | None shows before its entry is committed, and a later listing cannot be overwritten by an earlier one. The promise got stricter. |
+| A doubt is judged again during the vote, and a sensor's word outlasts an edit (`8f7567472`). | No real doubt was found to be dropped. The mark stays if the match turns out to have fired, or the last commit is forgotten. A word is kept only for the same unit with the same points. |
+| A busy leader asks a quiet sensor before it names it. | It asks no more than an idle leader does, and `safety` rules and firings wait no longer. Read before it was merged. |
+
+## Changes to the tests on real processes
+
+The last three were read before they were merged.
+
+| Change | Verdict |
+|---|---|
+| A lone simulated device reads bundles (`51f1007be`). | It mends the stand-in. No demand changed. |
+| `test_modbus` gives the drive's speed `in_doubt` `write` before it kills the gateway. | **A changed set-up,** with the same assertions. The manual lets the default wait for a person there, so the old test could fail on a legal run. But it no longer shows that the default writes again after a refusal that the gateway had seen. |
+| CI runs `test_stolen_gateway` alone. | The same floods and limits, with less other load. Its failure still fails the job. |
+| The cases of `checks/bugs` start further apart, and fewer run at once. | The same limits, with less other load. |

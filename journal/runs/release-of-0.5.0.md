@@ -19,7 +19,7 @@
 The shard has 62,000 lines, against 53,220. The manual has 56,200 words, against 50,000.
 
 **Tests.** Most of the newest known issues have no test that is expected to fail. Three changed checks are [weaker than before](changed-tests-before-0.5.0.md#a-second-reading), and two other such changes were taken back.
-Nobody else has read the last narrowing of `no-bag-blocked`, or the speed-up of two checks in `ff24de516`. On two cores only `mvn -B verify -Pquick` ran, at `aa89a4b94`. It passed in 34 minutes.
+[A last reading](last-reading-before-0.5.0.md) found two more that are weaker. On two cores only `mvn -B verify -Pquick` ran, at `aa89a4b94`. It passed in 34 minutes.
 `test_stolen_gateway` failed once more on crowded cores. `smoke-control` leaves its relief open when its extract fan fails, on purpose, and does not close its supply dampers for a failed fan outside smoke mode.
 
 Tuning waited for the known wrong answers. It was under way when later sweeps found new ones.
