@@ -79,6 +79,9 @@ final class TestCampus implements ShardHost {
 
     private long workedUs;
 
+    /** While set, a report that waits for the leader's time gets no turn. */
+    boolean withholdsReports;
+
     /** Whether the nodes know how long the way between them is, as real ones do. */
     boolean measuresDelays;
 
@@ -180,6 +183,11 @@ final class TestCampus implements ShardHost {
 
     void pass(long ms) {
         clock.advance(ms * 1000);
+    }
+
+    /** The shards' present task takes so long, and all else waits behind it. */
+    void work(long ms) {
+        workedUs += ms * 1000;
     }
 
     /** The reply, in a list that is empty until it comes. */
@@ -369,6 +377,11 @@ final class TestCampus implements ShardHost {
 
     @Override
     public void beforeTelling() {}
+
+    @Override
+    public boolean withholdsReports() {
+        return withholdsReports;
+    }
 
     private BuildingPlan plan(String building, String... rules) {
         BuildingPlan.Builder plan = BuildingPlan.newBuilder()

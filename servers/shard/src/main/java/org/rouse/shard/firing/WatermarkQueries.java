@@ -2,10 +2,12 @@ package org.rouse.shard.firing;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.rouse.rules.Priority;
 import org.rouse.shard.firing.AmbiguousMatches.Takeover;
@@ -17,6 +19,9 @@ import org.rouse.shard.leading.LeaderContext;
  * <pre>
  * asked --the lines are heard, so that no review asks it--> gone      asked --its time is up--> given up
  * </pre>
+ *
+ * <p>A bag is named as unheard when its question is given up. So the leader's own lack of time must not use the question's up: it is sent while a
+ * device that works can still answer, and the answers that came in time are read first.
  */
 final class WatermarkQueries {
     /** More wake calls than this for one question would crowd the channel. */
@@ -58,6 +63,10 @@ final class WatermarkQueries {
     private static final class Inquiry {
         long sinceUs;
         long untilUs;
+
+        /** A {@code safety} rule or a firing waits for it, so it ends on time even if the leader is behind. */
+        boolean isPunctual;
+
         boolean isWanted;
         boolean hurries;
         boolean isGivenUp;
@@ -173,7 +182,7 @@ final class WatermarkQueries {
                 continue;
             }
             waits = true;
-            if (context.steadyUs() >= inquiry.untilUs
+            if (isUp(inquiry)
                     || inquiry.heardUs.entrySet().stream()
                             .anyMatch(bag -> watermarks.of(bag.getKey()) != bag.getValue())
                     || (inquiry.widens && context.steadyUs() - inquiry.sinceUs >= CALL_US / 2)) {
@@ -191,10 +200,11 @@ final class WatermarkQueries {
             Inquiry fresh = new Inquiry();
             fresh.sinceUs = nowUs;
             fresh.untilUs = nowUs + patienceUs.getAsLong();
+            fresh.isPunctual = isSafety || key.subject() == Subject.BREAK;
             return fresh;
         });
         inquiry.isWanted = true;
-        inquiry.isGivenUp = nowUs >= inquiry.untilUs;
+        inquiry.isGivenUp = isUp(inquiry);
         if (inquiry.isGivenUp) {
             return false;
         }
@@ -206,17 +216,27 @@ final class WatermarkQueries {
         return true;
     }
 
+    private boolean isUp(Inquiry inquiry) {
+        return (inquiry.isPunctual ? context.steadyUs() : context.leaderLag().readUpToUs()) >= inquiry.untilUs;
+    }
+
     /** A leader that has no time for its firings spends none on questions that can wait. */
     private void ask(Inquiry inquiry) {
-        if (inquiry.hurries || !watermarks.isLeaderShortOfTime()) {
+        if (inquiry.hurries || !watermarks.isLeaderShortOfTime() || !canWait(inquiry)) {
             boolean inEarnest = inquiry.hurries
                     || (inquiry.untilUs - context.steadyUs() < REACH_US && inquiry.heardUs.size() <= MOST_CALLED);
             inquiry.heardUs.keySet().forEach(bag -> watermarks.ask(bag, inEarnest));
         }
     }
 
+    /** Whether its devices could still answer if it were sent later. Those that will not be called need their wake period too. */
+    private boolean canWait(Inquiry inquiry) {
+        Set<String> bags = inquiry.heardUs.keySet();
+        return inquiry.untilUs - context.steadyUs() >= REACH_US + wakePeriodUs(bags, bags.size() > MOST_CALLED);
+    }
+
     /** The longest among these bags' devices, or among those that cannot be called. */
-    private long wakePeriodUs(List<String> bags, boolean ofAll) {
+    private long wakePeriodUs(Collection<String> bags, boolean ofAll) {
         return bags.stream()
                 .map(context.plan().devices()::get)
                 .filter(device -> device != null && (ofAll || !device.getOnDemand()))
