@@ -371,6 +371,7 @@
 - [A transaction across sites passed queued puts](matches-and-time/across-sites-put-passes-queued-puts.md)
 - [Readings inside a band pushed a match out of a rule's memory](matches-and-time/band-on-a-busy-sensor-forgets-a-match.md)
 - [A broken probe hides an override](matches-and-time/broken-probe-hides-an-override.md)
+- [An overloaded leader named a healthy sensor as unheard](matches-and-time/busy-leader-blames-a-quiet-sensor.md)
 - [A chained firing committed ahead of its match](matches-and-time/chained-firing-commits-in-next-match.md)
 - [A client trusts a revoked coordinator though it could reach another](matches-and-time/client-asks-too-few-witnesses.md)
 - [A failover made a gas alarm pass for a repeated minute](matches-and-time/clock-rule-forgotten-at-failover.md)
