@@ -21,3 +21,6 @@ The record was wrong, and the check is unchanged. A sensor that is asked and sta
 **Cost.** An overloaded leader now calls a sensor that has not been heard for a wake period after such a match. `ShardBenchTest` still passes at twice and eight times the leader's capacity. The cost in commits and battery was not measured.
 
 **Not shown.** The real runs kept no records, and were not repeated with the fix. So that these were their only causes is an inference from the matching record.
+
+One simulation with the fix, of `LongShortageTest`'s coordinators at a ninth of their needs and with the fault taken off the record, passed `honest-doubt` and the three time limits. Two of its 302 doubts still named a hood, which the check accepted and which were not traced.
+It failed `fresh-votes` twice and `shown-in-time` 119 times, which that test does not judge. The same run without the fix was not finished, so there is nothing to compare these with.
