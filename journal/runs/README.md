@@ -26,6 +26,7 @@
 - [The health system, two builds in turns](health-system-in-turns.md)
 - [The health system with held stages](health-system-with-held-stages.md)
 - [The first hunt and fixes after 0.4.0](hunt-after-0.4.0.md)
+- [Large and uneven sites in 0.5.0](large-and-uneven-sites.md)
 - [The last hunt before 0.4.1](last-hunt-before-0.4.1.md)
 - [A last reading of the changes before 0.5.0](last-reading-before-0.5.0.md)
 - [Is the check of latches as strict as the old one?](latch-check-confirmed.md)
