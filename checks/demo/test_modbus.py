@@ -97,6 +97,10 @@ class ModbusTest(ClusterCase):
         self.assert_nothing_moves("nok")
 
     def test_a_drive_that_restarts_between_its_vote_and_the_write_is_pending_until_it_shows_the_value(self):
+        # The gateway may be killed during one of its retries, and by default would then leave the start to a person.
+        points = self.folder / "site/points.csv"
+        points.write_text(points.read_text().replace("word_order", "word_order,in_doubt").replace("uint16,0.1,", "uint16,0.1,,write"))
+        self.rouse("apply", "site")
         self.restart_drive("--fault", "dies-at-a-write")
         self.await_health(FAN, "ok")
         self.assertEqual(self.rouse("txn", "--key", "k", *BOTH)["outcome"], "committed")
