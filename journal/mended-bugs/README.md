@@ -747,6 +747,7 @@
 - [`fresh-votes` took a sample within the deadband for a contradiction](testing/deadband-check-sees-a-wipe-as-a-contradiction.md)
 - [An expectation missed a short change](testing/expectation-misses-a-short-change.md)
 - [A later commit was credited to an expected firing that never happened](testing/expects-does-not-fail.md)
+- [A test killed the gateway in the middle of a retry](testing/gateway-killed-in-a-retry.md)
 - [independent-check-misjudges](testing/independent-check-misjudges.md)
 - [A simulated device in its own process could be deaf for good](testing/lone-device-cannot-read-bundles.md)
 - [Random histories with jams lost a match, and recorded some that never were](testing/match-oracle.md)

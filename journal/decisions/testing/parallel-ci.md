@@ -19,3 +19,18 @@ Two builds cannot share `target` folders, so the lint and the clusters each work
 **Seeds.** An expected failure that is pinned by a seed's number flips with any change to the generator or the protocol. Each became a scenario that is played with many streams of losses, until one fails.
 Dropping a scenario's faults, requests, rules and samples one at a time, for as long as it still failed, gave two of them. For a third it gave a false one: the shrunk case failed the same check because a probe was broken.
 So read what a shrunk case does before keeping it.
+
+## On eight cores
+
+**The problem.** CI now has 8 cores, 32 GiB and 90 minutes. The real clusters and the cases were tried there, while other work at the lowest priority used every idle moment. Three tests failed.
+
+| test | cause | change |
+|---|---|---|
+| `safety-waits-behind-a-flood:lists` | The flood was answered in 12.9 s, where 12 are allowed. `safety` took 0.8 s. A case costs a core 21 s and one began every 18, so the load reached 90. | One begins every 28 s for each core, and two run at once for each instead of three. |
+| `test_stolen_gateway` | A rule of the other cell waited 5.7 s and missed its deadline, beside another file's cluster. | It runs alone. Its longest waits under the first flood were then 0.79 and 0.83 s. [The wait on a busy machine](../../mended-bugs/replication-and-overload/one-cell-fills-the-window.md) is still untraced. |
+| `test_modbus` | [A race in the test](../../mended-bugs/testing/gateway-killed-in-a-retry.md). | Its point has `in_doubt=write`. |
+
+No limit or assertion changed, and nothing left CI. But the first two now run under less load than they did, so they are less likely to show a fault that needs a starved machine.
+
+**The order.** In turn, the lint left up to 70% of the cores idle. The model and the lint keep no time, so they now run at the lowest priority beside the chip and the Java tests.
+The model goes first, since each of its searches may take 3 GB. Filling the idle time of the real clusters in the same way was passed over, since the failures above came with just that.
