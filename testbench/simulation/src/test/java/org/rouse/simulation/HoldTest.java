@@ -268,6 +268,23 @@ class HoldTest {
     }
 
     @Test
+    void aPowerCutThatEndsTwoHoldsNeverMovesTheOutputToTheLowerOne() throws IOException {
+        Ward ward = new Ward(folder, RULES, "", """
+                duration: 15s
+                faults:
+                  - {at: 5s, do: kill, target: device b1/ward/fan-1, for: 2s}
+                """, """
+                {"at_ms": 1000, "key": "high", "priority": "manual", "ops": "hold b1/ward/fan-1 (\\"speed\\", 70) for 20s"}
+                {"at_ms": 3000, "key": "low", "ops": "hold b1/ward/fan-1 (\\"speed\\", 30) for 20s under holds"}
+                """, campus -> {});
+
+        assertThat(ward.record.answers())
+                .extracting(ClientAnswer::outcome)
+                .containsExactly(Outcome.COMMITTED, Outcome.COMMITTED);
+        assertThat(ward.moves(FAN)).containsExactly("70 at 1", "0 at 7");
+    }
+
+    @Test
     void aWipedDeviceGetsItsHoldsBackApartFromTimedOnes() throws IOException {
         Ward ward = new Ward(folder, RULES, """
                 1000,b1/ward/reader,badge,60

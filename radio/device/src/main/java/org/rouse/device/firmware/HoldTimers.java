@@ -54,10 +54,10 @@ public final class HoldTimers {
                 .filter(hold -> hold.op().lastsMs() > 0)
                 .toList();
         dueUsById.keySet().retainAll(timed.stream().map(Change.Holding::id).toList());
-        timed.stream()
-                .filter(hold ->
-                        dueUsById.containsKey(hold.id()) || memory.holds().isRunning(hold) || !unbegun.test(hold))
-                .forEach(this::time);
+        // Those that drive an output end last, or it would move to a lower hold that ends in the same turn.
+        List<Change.Holding> driving = timed.stream().filter(this::drives).toList();
+        timeEach(timed.stream().filter(hold -> !drives(hold)).toList(), unbegun);
+        timeEach(driving, unbegun);
     }
 
     /** For holds that had yet to move their outputs when the power failed. */
@@ -84,6 +84,17 @@ public final class HoldTimers {
 
     public long nextUs() {
         return nextUs;
+    }
+
+    private boolean drives(Change.Holding hold) {
+        return hold.tuple().equals(memory.output(hold.op().point()));
+    }
+
+    private void timeEach(List<Change.Holding> holds, Predicate<Change.Holding> unbegun) {
+        holds.stream()
+                .filter(hold ->
+                        dueUsById.containsKey(hold.id()) || memory.holds().isRunning(hold) || !unbegun.test(hold))
+                .forEach(this::time);
     }
 
     private void time(Change.Holding hold) {
