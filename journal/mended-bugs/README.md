@@ -180,6 +180,7 @@
 ## Holds and stages
 
 - [An aggregate hides a safety rule's trouble](holds-and-stages/aggregate-hides-a-safety-rules-trouble.md)
+- [A boot moved an output to a hold that it had just ended](holds-and-stages/boot-shows-a-masked-hold.md)
 - [A comfort rule cancelled a safety stage](holds-and-stages/comfort-supersedes-a-safety-stage.md)
 - [Devices with crossed interlocks wait for each other after a plain pause](holds-and-stages/crossed-interlocks-refuse-safety.md)
 - [A dead cell tells no safety rule's route](holds-and-stages/dead-cell-tells-no-safety-route.md)
