@@ -91,6 +91,5 @@ The lag says that the machine was short of processors at some time, probably whi
 
 - A blackout of the devices too, and a coordinator's rejoining at the peak.
 - Overload, a quarter of the processor time, a slow or lossy gateway, and swamped cells.
-- One building of 900 cells with simulated devices, and an uneven site. [Later runs](large-and-uneven-sites.md) have both, and repeat the ideal cells.
-- The cores at rest.
+- One building of 900 cells with simulated devices, an uneven site, and the cores at rest. [Later runs](large-and-uneven-sites.md) have all three, and repeat the ideal cells.
 - Many buildings without lanes, which [may be half of their loss](../decisions/processor-time/cold-coordinators.md#many-buildings-cost-more-than-in-041).

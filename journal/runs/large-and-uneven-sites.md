@@ -71,6 +71,19 @@ The waits are those of [the even campus](figures-of-0.5.0.md), and the coordinat
 - At 5,000 a second, 0.5.0 took 29 to 36% more cores in each pair.
 - The runs with simulated devices above are the verified pair of the one building. The 15 buildings have none.
 
+## The campus at rest
+
+Each build generated this site itself, from seed 63105. Every run served all 29 firings and passed every check.
+
+| cores | 0.4.1 | `d6aaa8243` |
+|---|---|---|
+| Three coordinators | 0.40, 0.44, 0.44 | 0.48, 0.46, 0.49 |
+| their reactors | 0.27, 0.28, 0.29 | 0.30, 0.29, 0.31 |
+| their optimising compilers | 0.07, 0.08, 0.08 | 0.10, 0.10, 0.09 |
+| All gateways | 0.18, 0.18, 0.18 | 0.18, 0.18, 0.18 |
+
+The coordinators take 5 to 20% more than 0.4.1's in each pair. Their reactors alone exceed the target of 0.25.
+
 ## Not measured
 
 - `SocketLanes.CONNECTIONS_A_LANE` at 1,600, which [may win back half of those cores](../decisions/processor-time/cold-coordinators.md#many-buildings-cost-more-than-in-041). It stays at 400.
