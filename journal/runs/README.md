@@ -30,6 +30,7 @@
 - [The last hunt before 0.4.1](last-hunt-before-0.4.1.md)
 - [A last reading of the changes before 0.5.0](last-reading-before-0.5.0.md)
 - [Is the check of latches as strict as the old one?](latch-check-confirmed.md)
+- [The promise check after the last mends of 0.5.0](promise-check-after-the-last-mends.md)
 - [The promise check of 0.5.0](promise-check-of-0.5.0.md)
 - [The shard's records, the first bad days, and the chip](records-bad-days-and-the-chip.md)
 - [The release of 0.5.0](release-of-0.5.0.md)
