@@ -7,7 +7,6 @@
 - [Collisions collapsed a cell](collisions-collapse-a-cell.md)
 - [A gateway that fell behind never caught up](gateway-overload.md)
 - [Timed holds end 1.035 s apart after a session opens on a slow link](holds-end-apart-on-a-slow-link.md)
-- [An overloaded leader names a healthy sensor as unheard](overload-names-a-sensor-as-unheard.md)
 - [An attempt blamed the battery for its own failed rounds](peak-faults-hold-a-rule-back.md)
 - [On a busy machine a coordinator can take over 5 s to rejoin](rejoin-by-snapshots-is-slow.md)
 - [Rough cells miss other time limits](rough-seeds.md)

@@ -38,6 +38,7 @@
 - [Held stages, failing plant, and the shard's speed](stages-plant-and-speed.md)
 - [A sweep before the release, and what its seeds showed](sweep-before-the-release.md)
 - [Sweeps of the soak after 0.4.0](sweeps-after-0.4.0.md)
+- [The final code of 0.5.0](the-final-code-of-0.5.0.md)
 - [The peak under faults, on 0.5.0](the-peak-under-faults.md)
 - [The third hunt after 0.4.0, and the work on time limits](third-hunt-after-0.4.0.md)
 - [The third sweep before the release of 0.5.0](third-sweep-before-the-release.md)

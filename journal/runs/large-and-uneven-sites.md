@@ -17,7 +17,7 @@ Both builds played the same traffic. The reference generator wrote the sites wit
 | longest lock, s | 10.4, 10.7, 8.2 | 11.4, 14.8, 9.8 |
 | coordinators' cores | 2.43, 2.27, 2.32 | 2.27, 2.42, 2.31 |
 | hardware lag p99, ms | 3.10, 1.90, 1.30 | 1.95, 2.35, 1.95 |
-| violations | none | [7, 6, 5 of `honest-doubt`](../open-bugs/overload-names-a-sensor-as-unheard.md) |
+| violations | none | [7, 6, 5 of `honest-doubt`](../mended-bugs/matches-and-time/busy-leader-blames-a-quiet-sensor.md) |
 | **360 cells:** served, of 48,334 | 48,332, all, all | no result, all, all |
 | wait p50, ms | 234, 106, 124 | no result, 93, 84 |
 | wait p99, ms | 579, 295, 435 | no result, 550, 253 |
