@@ -84,3 +84,16 @@ So each node of a site of 1,260 cells ran another build, and the builds moved ro
 
 So the lanes cost 5 to 12% of that time and most of the further wakes, and the kept threads 0 to 4%. That explains half of the loss at most. Lanes go by connections, though a node of many buildings leads only a third of its cells.
 **Nothing was changed,** since the run that was to show whether one large building needs its lanes ran out of time. Raising `SocketLanes.CONNECTIONS_A_LANE` above 1,500 and timing both sites on a quiet machine is next.
+
+**One attempt at that gave no figures.** `1948f86ba` took turns on 32 cores with a build that differed in one line of `SocketLanes`:
+
+```java
+static final int CONNECTIONS_A_LANE = 1_600;
+```
+
+```sh
+export SEED=63104 LAUNCHER="taskset -c 0-9 $PWD/rouse"
+timeout 100 taskset -c 10-19 benchmarks/ideal-cells buildings 0.5:20 0.5:10 0.8:8 1:8
+```
+
+All six runs had applied the site and were playing when they met that limit, before any had printed a stretch. The limit was a guess, and too tight for 46 s of load on a site of 200,000 devices. The constant stays at 400.
