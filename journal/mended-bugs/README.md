@@ -482,6 +482,7 @@
 - [The restart of one alternative raised a doubt](matches-and-time/restart-of-one-alternative-raises-a-doubt.md)
 - [A pump that had restarted was started against its closed valve](matches-and-time/restarted-pump-runs-against-its-valve.md)
 - [A restless sensor loses readings](matches-and-time/restless-sensor-loses-readings.md)
+- [Rules that take two events each waited for each other for ever](matches-and-time/rivals-wait-in-a-circle.md)
 - [A match that a silence hid was missed with no record or alarm](matches-and-time/rooms-silent-miss.md)
 - [Six seeds had a wrong record, or seemed to](matches-and-time/rooms-wrong-record.md)
 - [A rule kept an aggregate's value that never came](matches-and-time/rule-keeps-a-value-that-never-came.md)

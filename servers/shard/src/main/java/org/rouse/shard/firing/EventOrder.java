@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
@@ -131,18 +132,37 @@ final class EventOrder {
         }
     }
 
+    /** Only a firing that takes several events can close a circle of waits. It does not wait for a rival that waits for it. */
     private @Nullable Rival awaited(List<Effect> effects) {
-        for (Effect.Take event : outputs.isEmpty() ? List.<Effect.Take>of() : MatchTimeline.eventsIn(effects)) {
+        List<Effect.Take> events = outputs.isEmpty() ? List.of() : MatchTimeline.eventsIn(effects);
+        return findOlder(events, rival -> events.size() == 1 || !rival.order.waitsFor(trigger, new HashSet<>()));
+    }
+
+    private boolean waitsFor(Trigger waiter, Set<Trigger> asked) {
+        return asked.add(trigger)
+                && findOlder(nextEvents(), rival -> rival.equals(waiter) || rival.order.waitsFor(waiter, asked))
+                        != null;
+    }
+
+    /** The first such rival that is due to serve an event older than one of these. */
+    private @Nullable Rival findOlder(List<Effect.Take> events, Predicate<Trigger> counts) {
+        for (Effect.Take event : events) {
             for (Trigger other : trigger.firings.takersOf(event.bag())) {
-                Matcher.Solution oldest = isRival(other) && other.order.isGettingOn() ? other.inputs.match() : null;
-                if (oldest != null
-                        && MatchTimeline.eventsIn(oldest.effects()).stream()
-                                .anyMatch(its -> its.bag().equals(event.bag()) && isOlder(its.entry(), event))) {
+                if (isRival(other)
+                        && other.order.isGettingOn()
+                        && other.order.nextEvents().stream()
+                                .anyMatch(its -> its.bag().equals(event.bag()) && isOlder(its.entry(), event))
+                        && counts.test(other)) {
                     return new Rival(other, event.bag());
                 }
             }
         }
         return null;
+    }
+
+    private List<Effect.Take> nextEvents() {
+        Matcher.Solution oldest = trigger.inputs.match();
+        return oldest == null ? List.of() : MatchTimeline.eventsIn(oldest.effects());
     }
 
     /** A rule can outlive a plan that did not say what its far bags are. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.simulation.cases.HeldOutputTest.lines;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,5 +60,39 @@ class EventOrderTest {
                 .play(15);
 
         assertThat(played.moves("a/pump")).containsExactly(1L);
+    }
+
+    @Test
+    void rivalsThatTakeTheSamePairOfEventsServeEachPairOnce(@TempDir Path folder) {
+        Stage stage = new Stage(folder).eventLasting("a/switch", 600).actuators("a/pump");
+        for (String name : List.of("first", "second", "third")) {
+            stage.rules(lines("rule " + name + "; keep early events; when; get a/switch ('v', ?x);"
+                    + " get a/switch ('v', ?y); do; put a/pump ('v', ?x + ?y); end"));
+        }
+        for (int press = 1; press <= 4; press++) {
+            stage.sample(1_000 * press, "a/switch", press, "");
+        }
+
+        assertThat(stage.play(15).moves("a/pump")).containsExactly(1L + 2, 3L + 4);
+    }
+
+    /** Each rule has the older event of one switch, and the newer one of the next. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aCircleOfRivalsDoesNotWaitForEver(int rivals, @TempDir Path folder) {
+        Stage stage = new Stage(folder)
+                .device("a/ready", "sensor", "0")
+                .actuators("a/pump")
+                .sample(4_000, "a/ready", 1, "");
+        for (int n = 0; n < rivals; n++) {
+            stage.eventLasting("a/switch-" + n, 600)
+                    .rules(lines("rule r" + n + "; keep early events; when; get a/switch-" + n + " ('v', 1);"
+                            + " get a/switch-" + (n + 1) % rivals + " ('v', 2); rd a/ready ('v', 1);"
+                            + " do; put a/pump ('v', " + (n + 1) + "); end"))
+                    .sample(1_000, "a/switch-" + n, 1, "")
+                    .sample(2_000, "a/switch-" + n, 2, "");
+        }
+
+        assertThat(stage.play(15).moves("a/pump")).isNotEmpty();
     }
 }
