@@ -65,6 +65,7 @@
 - [Shelving one alarm silenced all of its rule's](alarms-and-records/shelving-one-alarm-silences-others.md)
 - [Small files pushed the history out](alarms-and-records/small-files-push-out-the-history.md)
 - [A fridge that froze hid under its acknowledged "too warm"](alarms-and-records/too-cold-hides-under-too-warm-alarm.md)
+- [A gap hid commands that were carried out](alarms-and-records/trend-gap-hides-a-command.md)
 - [A trend lacked two commands from another building](alarms-and-records/trend-lacks-far-commands.md)
 - [The trend of a point with many dots is not found](alarms-and-records/trend-of-a-dotted-point-is-not-found.md)
 - [Trends freeze after a clock is put right](alarms-and-records/trends-freeze-after-a-clock-is-put-right.md)

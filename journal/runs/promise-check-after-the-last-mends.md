@@ -27,4 +27,4 @@ That accounts for `left-out-is-told`, `left-out-is-delivered`, `wing-is-exercise
 
 In `--long`, a fan came back after 77 s without power, and worked off a backlog. Its first command was decided 0.26 s after the boot, and stood for 50 ms. The trend's gap ends with the next tenth of a second, and that command is not in it. The log has it.
 
-By reading, `TrendRecorder` ends the gap at the time that it gives the boot's sample, and the gap hides a commit before that. Why that time was so late was not traced. Nothing was changed.
+It is [mended](../mended-bugs/alarms-and-records/trend-gap-hides-a-command.md). The run was not repeated.

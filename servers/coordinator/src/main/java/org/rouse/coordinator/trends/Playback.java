@@ -112,7 +112,10 @@ final class Playback {
             }
             case THEN -> forecasts.add(sample);
             case INSTANT -> {
-                if (hasBegun) {
+                // A command's instant comes just before its value, which shows by itself if the gap has ended in that
+                // tick.
+                boolean isNews = role != TrendSample.Role.OUTPUT || (!isSeen && !Objects.equals(given, value));
+                if (hasBegun && isNews) {
                     viewer.instant(dates.of(sample.tick()), requireNonNull(given));
                 }
             }

@@ -148,11 +148,13 @@ public final class HealthBag implements Cells.Listener {
         context.ticker().within(unswept.hasNext() ? 0 : sweptUs + SWEEP_EVERY_US - context.steadyUs());
     }
 
-    private void note(Map<String, Service> known, String cell, boolean served) {
-        Service before = known.get(cell);
-        if (before == null || before.served != served) {
-            known.put(cell, new Service(served, context.steadyUs()));
+    private Service note(Map<String, Service> known, String cell, boolean served) {
+        Service service = known.get(cell);
+        if (service == null || service.served != served) {
+            service = new Service(served, context.steadyUs());
+            known.put(cell, service);
         }
+        return service;
     }
 
     /** Most items are votes and acknowledgements, which say of a healthy device only that it still is. */
@@ -202,8 +204,8 @@ public final class HealthBag implements Cells.Listener {
         if (context.isPaused()) {
             return shown;
         }
-        Service service = (WiredSpecs.isWired(device) ? services : radios)
-                .getOrDefault(device.getCell(), new Service(false, nowUs));
+        // A device may be heard, and commanded, between its cell's return and the next tick.
+        Service service = note(WiredSpecs.isWired(device) ? services : radios, device.getCell(), cells.reaches(device));
         long heardUs = state.heardUs();
         boolean wasSilent =
                 shown == Fitness.SILENT || (shown == Fitness.OUT_OF_SERVICE && state.isSilentUnderItsMark());

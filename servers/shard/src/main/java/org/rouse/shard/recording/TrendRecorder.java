@@ -42,6 +42,9 @@ final class TrendRecorder {
     /** So that a node's buildings do not all go through their points in the same moment. */
     private static final long DAYS_START_WITHIN_US = 3_600_000_000L;
 
+    /** Before this cluster version, members must give the samples that release 0.4.1 gives. */
+    private static final int FIRST_VERSION_WITH_COMMANDS_IN_GAPS = 6;
+
     private final Consumer<TrendSample> trends;
     private final long dayStartsUs;
     private final TrendClock clock = new TrendClock();
@@ -50,6 +53,7 @@ final class TrendRecorder {
     private long steadyUs;
     private long nowTick;
     private long previousTick;
+    private int clusterVersion;
     /** What the fact that is being applied is about to wipe from the state. */
     private long heardUs;
 
@@ -117,6 +121,7 @@ final class TrendRecorder {
         long day = (clock.nowUs() - dayStartsUs) / DAY_US;
         clock.beginEntry(newSteadyUs, newWallUs, version);
         steadyUs = newSteadyUs;
+        clusterVersion = version;
         previousTick = nowTick;
         nowTick = clock.nowTick();
         if ((clock.nowUs() - dayStartsUs) / DAY_US != day) {
@@ -200,14 +205,31 @@ final class TrendRecorder {
                         || !point.getName().equals(name)) {
                     continue;
                 }
-                if (op.getVerb() == Verb.PUT
-                        && state.device(op.getBag()).holds().isEmpty()) {
+                boolean isPlain = op.getVerb() == Verb.PUT
+                        && state.device(op.getBag()).holds().isEmpty();
+                if (isInAGap(op.getBag(), state)) {
+                    ValueData value = isPlain
+                            ? tuple.getFields(1)
+                            : PointValues.inForce(state, op.getBag(), name, steadyUs)
+                                    .get(0)
+                                    .value();
+                    if (value != null) {
+                        add(device.series[index], nowTick, Kind.INSTANT, value);
+                    }
+                }
+                if (isPlain) {
                     add(device.series[index], nowTick, Kind.VALUE, tuple.getFields(1));
                 } else {
                     output(device, index, state);
                 }
             }
         }
+    }
+
+    /** A gap hides every value of an output, and only an instant tells a command from what an edit or a restore has brought. */
+    private boolean isInAGap(String device, ShardState state) {
+        return clusterVersion >= FIRST_VERSION_WITH_COMMANDS_IN_GAPS
+                && !DeviceVisibility.of(state, device).shows(Role.OUTPUT);
     }
 
     void repeatAll(ShardState state) {
