@@ -385,6 +385,7 @@
 - [A node that had just been cut off denied a new token](matches-and-time/cut-off-node-denies-a-new-token.md)
 - [A daily rule fired twice when a fast clock was put right](matches-and-time/daily-rule-fires-twice-after-a-fast-clock.md)
 - [A daily rule fired twice in autumn and not in spring](matches-and-time/daily-rule-twice-or-never.md)
+- [A dead alternative hid a match that a pause had kept from firing](matches-and-time/dead-alternative-hides-a-paused-match.md)
 - [A dead damper stalled its whole cell](matches-and-time/dead-damper-stalls-its-cell.md)
 - [A detector that died showing smoke hides the next fire](matches-and-time/dead-detector-hides-the-next-fire.md)
 - [A backlog from before a gateway's start is dated late](matches-and-time/early-backlog-is-dated-late.md)

@@ -366,6 +366,31 @@ class PausedMatchTest {
                 .contains("missed");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMatchThatOnlyADeadAlternativeKeptUpInThePauseMayHaveBeenMissed(boolean dies) throws IOException {
+        Workshop shop = new Workshop(folder);
+        SiteFiles files = shop.edited(
+                "b1/lamp,on,",
+                "b1/lamp,smoke,sensor,number,0,\nb1/lamp,on,",
+                "rule purge\n",
+                "rule smoke; priority safety; when; rd b1/co2 (\"ppm\", > 1000); or b1/lamp (\"smoke\", 1);"
+                        + " do; put b1/notes (1); end\nrule purge\n");
+        shop.apply(files);
+        shop.reinstall(files, "b1/lamp");
+        pause(shop);
+        shop.sample("b1/lamp", "smoke", 1);
+        if (dies) {
+            shop.campus.fault(Target.DEVICE, "b1/lamp", Action.KILL, true);
+        }
+        shop.sample("b1/co2", "ppm", 1500);
+        resume(shop);
+        shop.pass(60);
+
+        assertThat(shop.tuples("b1/notes")).hasSize(1);
+        assertThat(shop.alarms("b1").contains("missed")).isEqualTo(dies);
+    }
+
     private Workshop withACallPoint(String action) throws IOException {
         return withACallPoint("?n", action);
     }

@@ -50,6 +50,11 @@ final class AmbiguousMatches {
             return untilUs == Long.MAX_VALUE;
         }
 
+        /** A carrier that has only joined again after a pause is not silent. */
+        boolean hasASilentCarrier() {
+            return Lists.any(carriers, carrier -> carrier.isUnheardAt(atUs) || carrier.isBlindAt(atUs));
+        }
+
         List<String> unheard() {
             return Stream.concat(
                             carriers.stream(), before == LineHistory.Watch.OBSERVED ? Stream.of() : Stream.of(joiner))

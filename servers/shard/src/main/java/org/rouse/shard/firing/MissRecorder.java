@@ -378,7 +378,9 @@ final class MissRecorder {
         }
         boolean isSettledBefore = history.settledWithin(match.beginUs(), takeover.atUs()) != null;
         boolean isSettledAfter = history.settledWithin(takeover.atUs(), takeover.untilUs()) != null;
-        boolean wasUntried = takeover.before() == LineHistory.Watch.BLIND || history.crossedWallUs(match) != null;
+        boolean wasUntried = takeover.before() == LineHistory.Watch.BLIND
+                || history.crossedWallUs(match) != null
+                || (trigger.hasResumedSince(takeover.atUs()) && takeover.hasASilentCarrier());
         if (!isSettledBefore && (stage != Stage.MAY_WAIT || (isSettledAfter && wasUntried))) {
             if (stage == Stage.MAY_WAIT && !takeover.carriers().isEmpty() && inquiries.awaitsCarrier(takeover, false)) {
                 return false;
