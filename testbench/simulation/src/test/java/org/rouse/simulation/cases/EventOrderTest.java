@@ -70,7 +70,7 @@ class EventOrderTest {
                     + " get a/switch ('v', ?y); do; put a/pump ('v', ?x + ?y); end"));
         }
         for (int press = 1; press <= 4; press++) {
-            stage.sample(1_000 * press, "a/switch", press, "");
+            stage.sample(1_000L * press, "a/switch", press, "");
         }
 
         assertThat(stage.play(15).moves("a/pump")).containsExactly(1L + 2, 3L + 4);
