@@ -28,6 +28,7 @@
 - [The first hunt and fixes after 0.4.0](hunt-after-0.4.0.md)
 - [Large and uneven sites in 0.5.0](large-and-uneven-sites.md)
 - [The last hunt before 0.4.1](last-hunt-before-0.4.1.md)
+- [The last mends before 0.5.0](last-mends-before-0.5.0.md)
 - [A last reading of the changes before 0.5.0](last-reading-before-0.5.0.md)
 - [Is the check of latches as strict as the old one?](latch-check-confirmed.md)
 - [The promise check after the last mends of 0.5.0](promise-check-after-the-last-mends.md)
