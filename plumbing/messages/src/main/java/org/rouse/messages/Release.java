@@ -14,7 +14,7 @@ public record Release(String name, int newestVersion, ToIntFunction<String> sinc
     /** Earlier versions are read but never written, so a cluster leaves them with all of its nodes stopped. */
     public static final int FIRST_ROLLING_VERSION = 5;
 
-    public static final int NEWEST_VERSION = 6;
+    public static final int NEWEST_VERSION = 7;
     public static final Release CURRENT =
             new Release(Resources.text("release.txt").strip(), NEWEST_VERSION, LoggedFields::since);
 
