@@ -39,9 +39,7 @@ final class StageClause {
                             && !(effect instanceof Effect.Hold hold && hold.preempts() != null))
                     .map(effect -> Ops.entry(effect).tuple())
                     .toList();
-            List<Tuple> owed = outputs.state().staged().on(bag.getKey()).stream()
-                    .filter(part -> part.getStage().equals(stage))
-                    .flatMap(part -> part.getOpsList().stream())
+            List<Tuple> owed = outputs.state().staged().owedBy(stage, bag.getKey()).stream()
                     .map(op -> Protos.tuple(op.getEntry().getTuple()))
                     .toList();
             if (!owed.equals(asked)

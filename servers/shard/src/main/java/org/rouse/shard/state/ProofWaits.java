@@ -134,10 +134,9 @@ public final class ProofWaits {
                 .setTxn(decided.getDecision().getTxn())
                 .setNumber(number)
                 .build();
-        for (StagedPart part : state.staged.on(bag)) {
-            if (part.getStage().equals(stage)) {
-                return part;
-            }
+        StagedPart promised = state.staged.find(stage, bag);
+        if (promised != null) {
+            return promised;
         }
         StagedPart part = StagedPart.newBuilder()
                 .setStage(stage)

@@ -1,9 +1,6 @@
 package org.rouse.shard.state;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +24,7 @@ import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.proto.StagesDated;
 import org.rouse.shard.proto.Timing;
+import org.rouse.shard.state.PartIndex.Slot;
 
 /**
  * What commits with {@code then} still owe this shard's bags.
@@ -43,9 +41,7 @@ public final class StagedParts {
     public static final int NO_STAGE = Integer.MAX_VALUE;
 
     private final ShardState state;
-    private final Map<String, List<StagedPart>> byBag = new LinkedHashMap<>();
-    private final Map<TxnId, Set<String>> bagsByTxn = new LinkedHashMap<>();
-    private final Set<String> leftOutDevices = new LinkedHashSet<>();
+    private final PartIndex index = new PartIndex();
     private final Set<TxnId> changed = new LinkedHashSet<>();
     private final List<String> justLeftOut = new ArrayList<>();
 
@@ -55,36 +51,36 @@ public final class StagedParts {
 
     /** Those that have {@link LeftOut} parts, which count for no transaction here. */
     public Set<String> leftOutDevices() {
-        return Collections.unmodifiableSet(leftOutDevices);
+        return index.leftOutDevices();
     }
 
     public Set<TxnId> transactions() {
-        return Collections.unmodifiableSet(bagsByTxn.keySet());
+        return index.transactions();
     }
 
     public List<StagedPart> all() {
-        return byBag.values().stream().flatMap(List::stream).toList();
+        return index.bags().stream().flatMap(bag -> on(bag).stream()).toList();
     }
 
+    /** In the order of their commits. */
     public List<StagedPart> on(String bag) {
-        List<StagedPart> parts = byBag.get(bag);
-        return parts == null ? List.of() : Collections.unmodifiableList(parts);
+        return index.partsOn(bag);
     }
 
     public List<StagedPart> of(TxnId txn) {
-        Set<String> bags = bagsByTxn.get(txn);
-        if (bags == null) {
-            return List.of();
-        }
-        List<StagedPart> parts = new ArrayList<>(bags.size());
-        for (String bag : bags) {
-            for (StagedPart part : requireNonNull(byBag.get(bag))) {
-                if (isOf(part, txn)) {
-                    parts.add(part);
-                }
-            }
-        }
-        return parts;
+        List<Slot> slots = index.of(txn);
+        return slots.isEmpty() ? List.of() : slots.stream().map(Slot::part).toList();
+    }
+
+    public @Nullable StagedPart find(Stage stage, String bag) {
+        Slot slot = index.find(stage, bag);
+        return slot == null ? null : slot.part();
+    }
+
+    /** The ops that this stage has yet to send to the bag. */
+    public List<Op> owedBy(Stage stage, String bag) {
+        StagedPart part = find(stage, bag);
+        return part == null ? List.of() : part.getOpsList();
     }
 
     /** Whether the rest of its stage waits with it for a person, since another commit has countered it. */
@@ -179,91 +175,87 @@ public final class StagedParts {
 
     /** Adds a part that is left out, in the place of that of this stage if the device has one. */
     void addLeftOut(StagedPart part, @Nullable Stage former) {
-        List<StagedPart> parts = byBag.computeIfAbsent(part.getBag(), any -> new ArrayList<>(2));
-        parts.add(placeOf(parts, former), part);
-        leftOutDevices.add(part.getBag());
+        index.add(part, former == null ? null : index.find(former, part.getBag()));
         justLeftOut.add(part.getBag());
         sweep(part.getBag());
     }
 
     /** Supersedes some ops of the device's parts: those before that of this stage, or else all. */
     void supersede(String device, @Nullable Stage before, BiPredicate<Op, StagedPart> ended, TxnId by) {
-        List<StagedPart> parts = byBag.getOrDefault(device, List.of());
-        for (int index = placeOf(parts, before) - 1; index >= 0; index--) {
-            StagedPart part = parts.get(index);
-            parts.set(
-                    index,
-                    without(part, op -> ended.test(op, part), Protos.text(by)).build());
+        for (Slot slot : slotsBefore(before, device)) {
+            StagedPart part = slot.part();
+            if (Lists.any(part.getOpsList(), op -> ended.test(op, part))) {
+                index.set(
+                        slot,
+                        without(part, op -> ended.test(op, part), Protos.text(by))
+                                .build());
+            }
         }
     }
 
-    private static int placeOf(List<StagedPart> parts, @Nullable Stage stage) {
-        return (int)
-                parts.stream().takeWhile(part -> !part.getStage().equals(stage)).count();
+    private List<Slot> slotsBefore(@Nullable Stage stage, String bag) {
+        List<Slot> slots = index.on(bag);
+        Slot end = stage == null ? null : index.find(stage, bag);
+        return end == null ? slots : slots.subList(0, slots.indexOf(end));
     }
 
     void add(StagedPart part) {
-        byBag.computeIfAbsent(part.getBag(), any -> new ArrayList<>(2)).add(part);
-        if (LeftOut.is(part)) {
-            leftOutDevices.add(part.getBag());
-            return;
+        index.add(part, null);
+        if (!LeftOut.is(part)) {
+            changed.add(part.getStage().getTxn());
         }
-        bagsByTxn
-                .computeIfAbsent(part.getStage().getTxn(), any -> new LinkedHashSet<>())
-                .add(part.getBag());
-        changed.add(part.getStage().getTxn());
     }
 
     void date(StagesDated dated) {
-        for (String bag : bagsByTxn.getOrDefault(dated.getTxn(), Set.of())) {
-            requireNonNull(byBag.get(bag))
-                    .replaceAll(part -> isOf(part, dated.getTxn()) && !part.hasCommittedSteadyUs()
-                            ? part.toBuilder()
-                                    .setCommittedSteadyUs(dated.getSteadyUs())
-                                    .build()
-                            : part);
+        for (Slot slot : index.of(dated.getTxn())) {
+            if (!slot.part().hasCommittedSteadyUs()) {
+                index.set(
+                        slot,
+                        slot.part().toBuilder()
+                                .setCommittedSteadyUs(dated.getSteadyUs())
+                                .build());
+            }
         }
     }
 
     /** Gives each of the commit's parts a timing, where the function has one. */
     void retime(TxnId txn, Function<StagedPart, @Nullable Timing> timings) {
-        for (String bag : bagsByTxn.getOrDefault(txn, Set.of())) {
+        for (Slot slot : index.of(txn)) {
             changed.add(txn);
-            requireNonNull(byBag.get(bag)).replaceAll(part -> {
-                Timing timing = isOf(part, txn) ? timings.apply(part) : null;
-                return timing == null
-                        ? part
-                        : part.toBuilder().setTiming(timing).build();
-            });
+            Timing timing = timings.apply(slot.part());
+            if (timing != null) {
+                replace(slot, slot.part().toBuilder().setTiming(timing));
+            }
         }
     }
 
     /** A write has committed, as one of these ops. {@code follows} is set if a follow-up made it. */
     void written(Op op, List<Op> ops, TxnId by, @Nullable Stage follows) {
-        List<StagedPart> parts = byBag.get(op.getBag());
-        if (parts == null) {
+        if (on(op.getBag()).isEmpty()) {
             return;
         }
         boolean commands =
                 state.plan.role(op.getBag(), Protos.tuple(op.getEntry().getTuple())) == PointSpec.Role.ACTUATOR;
-        for (int index = 0; index < parts.size(); index++) {
-            StagedPart part = parts.get(index);
-            if (part.getStage().equals(follows)) {
-                replace(parts, index, part.toBuilder().clearOps().setNumber(op.getNumber()));
-                if (state.factVersion >= 5 && op.getVerb() == Verb.HOLD) {
-                    parts.replaceAll(later -> isOf(later, part.getStage().getTxn()) ? after(op, later) : later);
-                }
-                return;
-            }
-            if (commands && part.getOpsList().stream().anyMatch(waiting -> LeftOut.supersedes(op, waiting, part))) {
+        for (Slot slot : commands ? slotsBefore(follows, op.getBag()) : List.<Slot>of()) {
+            StagedPart part = slot.part();
+            Predicate<Op> ended = waiting -> LeftOut.supersedes(op, waiting, part);
+            if (Lists.any(part.getOpsList(), ended)) {
                 replace(
-                        parts,
-                        index,
-                        without(part, waiting -> LeftOut.supersedes(op, waiting, part), Protos.text(by))
+                        slot,
+                        without(part, ended, Protos.text(by))
                                 .setWasCountered(part.getWasCountered()
                                         || ((part.getHasLater() || part.getIsTied())
                                                 && counters(lastWord(op, ops), part)))
                                 .setNumber(op.getNumber()));
+            }
+        }
+        Slot own = follows == null ? null : index.find(follows, op.getBag());
+        if (own != null) {
+            replace(own, own.part().toBuilder().clearOps().setNumber(op.getNumber()));
+            if (state.factVersion >= 5 && op.getVerb() == Verb.HOLD) {
+                index.of(own.part().getStage().getTxn()).stream()
+                        .filter(later -> later.part().getBag().equals(op.getBag()))
+                        .forEach(later -> index.set(later, after(op, later.part())));
             }
         }
     }
@@ -288,96 +280,77 @@ public final class StagedParts {
 
     /** A decision has told what was superseded. No later stage runs by itself as if that had been applied. */
     void recorded(Stage stage, String bag, long wallUs) {
-        List<StagedPart> parts = byBag.getOrDefault(bag, List.of());
-        for (int index = 0; index < parts.size(); index++) {
-            if (parts.get(index).getStage().equals(stage)) {
-                if (state.factVersion >= 3) {
-                    state.unapplied.superseded(stage.getTxn(), nameInCommit(parts.get(index)));
-                }
-                StagedPart.Builder told = parts.get(index).toBuilder();
-                if (told.getWasCountered()) {
-                    String text = "of its part of " + Protos.text(stage.getTxn()) + ", " + told.getSuperseded();
-                    told.setAwaitsAlarm(UnappliedParts.stopWhatFollows(state, bag, text, wallUs));
-                }
-                replace(
-                        parts,
-                        index,
-                        told.clearSuperseded().setWasCountered(told.getIsTied() && told.getWasCountered()));
+        Slot slot = index.find(stage, bag);
+        if (slot != null) {
+            if (state.factVersion >= 3) {
+                state.unapplied.superseded(stage.getTxn(), nameInCommit(slot.part()));
             }
+            StagedPart.Builder told = slot.part().toBuilder();
+            if (told.getWasCountered()) {
+                String text = "of its part of " + Protos.text(stage.getTxn()) + ", " + told.getSuperseded();
+                told.setAwaitsAlarm(UnappliedParts.stopWhatFollows(state, bag, text, wallUs));
+            }
+            replace(slot, told.clearSuperseded().setWasCountered(told.getIsTied() && told.getWasCountered()));
         }
         sweep(bag);
     }
 
     /** The device's part with this number has been given up. */
     void dropped(String bag, long number, long alarm) {
-        List<StagedPart> parts = byBag.getOrDefault(bag, List.of());
-        for (int index = 0; index < parts.size(); index++) {
-            StagedPart part = parts.get(index);
+        for (Slot slot : index.on(bag)) {
+            StagedPart part = slot.part();
             if (part.getNumber() == number) {
                 state.unapplied.dropped(part.getStage().getTxn(), nameInCommit(part));
-                replace(parts, index, part.toBuilder().setAwaitsAlarm(alarm));
+                replace(slot, part.toBuilder().setAwaitsAlarm(alarm));
             }
         }
     }
 
     void acknowledged(long alarm) {
-        for (StagedPart part : all()) {
-            if (alarm != 0 && part.getAwaitsAlarm() == alarm) {
-                List<StagedPart> parts = requireNonNull(byBag.get(part.getBag()));
+        for (String bag : alarm == 0 ? List.<String>of() : List.copyOf(index.bags())) {
+            List<Slot> freed = Lists.only(index.on(bag), slot -> slot.part().getAwaitsAlarm() == alarm);
+            for (Slot slot : freed) {
+                StagedPart part = slot.part();
                 replace(
-                        parts,
-                        parts.indexOf(part),
+                        slot,
                         part.toBuilder()
                                 .clearAwaitsAlarm()
                                 .setWasCountered(part.getWasCountered()
                                         && !part.getSuperseded().isEmpty()));
-                sweep(part.getBag());
+            }
+            if (!freed.isEmpty()) {
+                sweep(bag);
             }
         }
     }
 
     void sweepAll() {
-        List.copyOf(byBag.keySet()).forEach(this::sweep);
+        List.copyOf(index.bags()).forEach(this::sweep);
     }
 
     /** Forgets the bag's parts that are over. */
     void sweep(String bag) {
-        List<StagedPart> parts = byBag.get(bag);
-        if (parts == null) {
-            return;
-        }
-        for (StagedPart part : parts.stream().filter(this::isOver).toList()) {
-            TxnId txn = part.getStage().getTxn();
-            parts.remove(part);
-            changed.add(txn);
-            Set<String> bags = bagsByTxn.get(txn);
-            if (bags != null
-                    && parts.stream().noneMatch(other -> isOf(other, txn))
-                    && bags.remove(bag)
-                    && bags.isEmpty()) {
-                bagsByTxn.remove(txn);
+        for (Slot slot : index.withoutOps(bag)) {
+            StagedPart part = slot.part();
+            if (isOver(part)) {
+                index.remove(slot);
+                changed.add(part.getStage().getTxn());
+            } else if (isPassed(part) != part.getIsPassed()) {
+                replace(slot, part.toBuilder().setIsPassed(!part.getIsPassed()));
             }
         }
-        for (int index = 0; index < parts.size(); index++) {
-            StagedPart part = parts.get(index);
-            if ((part.getIfAble() || state.serviceMarks.leavesOut(bag))
-                    && part.getOpsCount() == 0
-                    && !part.getIsPassed()
-                    && LeftOut.absence(state, bag) != null) {
-                replace(parts, index, part.toBuilder().setIsPassed(true));
-            }
-        }
-        if (leftOutDevices.contains(bag) && !Lists.any(parts, LeftOut::is)) {
-            leftOutDevices.remove(bag);
-        }
-        if (parts.isEmpty()) {
-            byBag.remove(bag);
-        }
+    }
+
+    /** Whether later stages go on without a part that has nothing more to send. */
+    private boolean isPassed(StagedPart part) {
+        return part.getIsPassed()
+                || ((part.getIfAble() || state.serviceMarks.leavesOut(part.getBag()))
+                        && LeftOut.absence(state, part.getBag()) != null);
     }
 
     /** Another shard has said how far it is with the commit. */
     void heardOf(TxnId txn) {
-        if (bagsByTxn.containsKey(txn)
+        if (transactions().contains(txn)
                 || state.deliveries.getOrDefault(txn, List.of()).stream()
                         .anyMatch(delivery -> firstUnfinished(delivery) > 0)) {
             changed.add(txn);
@@ -399,17 +372,19 @@ public final class StagedParts {
     }
 
     void renameSafetyRules(UnaryOperator<String> newName) {
-        byBag.values()
-                .forEach(parts -> parts.replaceAll(part -> part.toBuilder()
-                        .setSafetyRule(newName.apply(part.getSafetyRule()))
-                        .build()));
+        for (String bag : index.bags()) {
+            index.on(bag)
+                    .forEach(slot -> index.set(
+                            slot,
+                            slot.part().toBuilder()
+                                    .setSafetyRule(newName.apply(slot.part().getSafetyRule()))
+                                    .build()));
+        }
     }
 
     void forgetAll() {
-        changed.addAll(bagsByTxn.keySet());
-        byBag.clear();
-        bagsByTxn.clear();
-        leftOutDevices.clear();
+        changed.addAll(transactions());
+        index.clear();
     }
 
     void endFact(ShardState.Listener listener) {
@@ -441,11 +416,12 @@ public final class StagedParts {
     }
 
     private boolean isOver(StagedPart part) {
+        if (part.getAwaitsProof()) {
+            return false;
+        }
         DeviceState device = state.plan.devices().containsKey(part.getBag()) ? state.device(part.getBag()) : null;
-        return part.getOpsCount() == 0
-                && part.getSuperseded().isEmpty()
+        return part.getSuperseded().isEmpty()
                 && part.getAwaitsAlarm() == 0
-                && !part.getAwaitsProof()
                 && (device == null
                         || LeftOut.is(part)
                         || ((part.getIfAble() || part.getIsPassed() || part.getIsGivenUp()) && part.getNumber() == 0)
@@ -455,12 +431,11 @@ public final class StagedParts {
     }
 
     void change(StagedPart part, StagedPart.Builder into) {
-        List<StagedPart> parts = requireNonNull(byBag.get(part.getBag()));
-        replace(parts, parts.indexOf(part), into);
+        replace(index.slotOf(part), into);
     }
 
-    private void replace(List<StagedPart> parts, int index, StagedPart.Builder part) {
-        parts.set(index, part.build());
+    private void replace(Slot slot, StagedPart.Builder part) {
+        index.set(slot, part.build());
         changed.add(part.getStage().getTxn());
     }
 
@@ -475,9 +450,5 @@ public final class StagedParts {
             }
         }
         return rest;
-    }
-
-    private static boolean isOf(StagedPart part, TxnId txn) {
-        return part.getStage().getTxn().equals(txn) && !LeftOut.is(part);
     }
 }
