@@ -238,6 +238,14 @@ class PutAtAnotherSiteTest {
     }
 
     @Test
+    void aStageAcrossSitesPutsOnceAtEach() {
+        submit(4, "b3", "across sites; put b3/notes (0); then; put b3/notes (1); put b1/notes (0)");
+        operator.waitS(10);
+
+        assertThat(arrived()).containsExactly(0L);
+    }
+
+    @Test
     void aLockAcrossSitesLastsUnderAnAlarmUntilTheLineIsBack() {
         cluster.delayUs = (from, mailbox) -> mailbox.equals("shard/b3") ? 100_000 : 0;
         submit(4, "b3", "across sites; put b3/notes (0); put b1/notes (0)");

@@ -343,9 +343,10 @@ public final class FollowUps {
                         && parts.stream()
                                 .filter(part -> Names.belongsToNoBuilding(part.getBag())
                                         || Names.building(part.getBag()).equals(context.building()))
-                                .allMatch(part -> context.state().staged().on(part.getBag()).stream()
-                                        .anyMatch(now -> now.getStage().equals(part.getStage())
-                                                && now.getOpsList().equals(part.getOpsList())));
+                                .allMatch(part -> {
+                                    StagedPart now = context.state().staged().find(part.getStage(), part.getBag());
+                                    return now != null && now.getOpsList().equals(part.getOpsList());
+                                });
             }
 
             @Override
@@ -373,7 +374,7 @@ public final class FollowUps {
                 .build();
         course.attempt = home.begin(
                 new TransactionSpec(
-                        new Program(List.of(), lines),
+                        Program.ofStage(lines),
                         Map.of(),
                         first.getUrgency(),
                         tries.deadline,

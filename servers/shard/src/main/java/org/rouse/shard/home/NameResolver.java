@@ -93,7 +93,7 @@ public final class NameResolver {
     /** {@code safety} is the transaction, if it has that priority. Those that are asked then keep its tuples for it meanwhile. */
     Result lookUp(Program program, @Nullable TxnId safety) {
         long version = context.plan().source().getVersion();
-        SiteMap sites = program.acrossSites
+        SiteMap sites = program.acrossSites || program.isOwed
                 ? SiteMap.FLAT
                 : SitesWithBacklog.of(
                         siteMap.get(),

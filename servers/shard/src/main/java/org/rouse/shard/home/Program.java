@@ -47,6 +47,9 @@ public final class Program {
     /** Whether the transaction binds its lines at other sites too, and sends no parcel. */
     boolean acrossSites;
 
+    /** Whether its lines are owed by a commit. Each is struck off where it is bound, so none may go as a parcel. */
+    boolean isOwed;
+
     /** Whether it is refused an actuator that cannot vote. A rule is checked for that with its site. */
     boolean needsVotes;
 
@@ -82,6 +85,13 @@ public final class Program {
             trials.turned = turned.equals(guard) ? null : new Program(when, turned, otherwise, true, trials.sequel);
         }
         return new Program(when, rule.actions(), trials, false, null).acrossSites(rule.acrossSites());
+    }
+
+    /** The follow-up of a stage. */
+    static Program ofStage(List<Line> lines) {
+        Program program = new Program(List.of(), lines);
+        program.isOwed = true;
+        return program;
     }
 
     /** Sets whether lines are bound at other sites, for this course and all that it leads to. */
