@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Line;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Overlay;
@@ -15,6 +16,7 @@ import org.rouse.shard.outputs.Output;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.CompiledLines;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.PriorityLayers;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -22,7 +24,7 @@ import org.rouse.tuples.Value;
 
 /**
  * Bags in which a line on one of this building's actuators is not met while a hold keeps the output at a value that would not meet it.
- * An {@code rd} then finds nothing, and a {@code none} finds the hold.
+ * An {@code rd} then finds nothing, and a {@code none} finds the hold. A put or a hold that was left out counts in the same way.
  */
 public final class HeldOutputs implements Bags {
     private final LeaderContext context;
@@ -84,33 +86,47 @@ public final class HeldOutputs implements Bags {
         Op hold = line instanceof Line.Seek seek ? obstacle(seek, keepers(seek)) : null;
         return hold == null
                 ? ""
-                : ", since " + ActuatorHolds.named(hold) + " keeps it at " + PriorityLayers.value(hold);
+                : hold.getVerb() == Verb.PUT
+                        ? ", since a put of " + PriorityLayers.value(hold)
+                                + " was left out, and has yet to be delivered"
+                        : ", since " + ActuatorHolds.named(hold) + " keeps it at " + PriorityLayers.value(hold);
     }
 
-    /** Whether any of the lines' devices has a hold or a latch. */
+    /** Whether any of the lines' devices has a hold or a latch, or is owed a left-out command. */
     static boolean mayBearOn(LeaderContext context, CompiledLines lines) {
         for (int index = 0; index < lines.bags().size(); index++) {
             DeviceState device = lines.bags().get(index).device(context.state());
-            if (device != null && !device.hasPlainOutputs()) {
+            if (device != null
+                    && !isPlain(context, device, lines.bags().get(index).name())) {
                 return true;
             }
         }
         return false;
     }
 
-    /** The output that the line reads, unless no hold can bear on the line. */
+    /** The output that the line reads, unless nothing but its base value can bear on the line. */
     static Optional<Output> heldOutput(LeaderContext context, Line.Seek line) {
-        return !line.underHolds()
-                        && line.fields().size() == 2
+        return line.fields().size() == 2
                         && context.plan().devices().containsKey(line.bag())
-                        && !context.state().device(line.bag()).hasPlainOutputs()
+                        && !isPlain(context, context.state().device(line.bag()), line.bag())
                         && line.fields().get(0).condition().only() instanceof Value.Text point
                 ? Optional.of(context.outputs().get(line.bag(), point.text()))
                 : Optional.empty();
     }
 
+    private static boolean isPlain(LeaderContext context, DeviceState device, String name) {
+        return device.hasPlainOutputs()
+                && !context.state().staged().leftOutDevices().contains(name);
+    }
+
     private List<Op> keepers(Line.Seek line) {
-        return heldOutput(context, line).map(Output::keepers).orElse(List.of());
+        Output output = heldOutput(context, line).orElse(null);
+        if (output == null) {
+            return List.of();
+        }
+        List<Op> holds = line.underHolds() ? List.of() : Lists.concat(output.keepers(), output.committedKeepers());
+        Op put = output.leftOutPut();
+        return put == null ? holds : Lists.concat(holds, List.of(put));
     }
 
     private static @Nullable Op obstacle(Line.Seek line, List<Op> keepers) {

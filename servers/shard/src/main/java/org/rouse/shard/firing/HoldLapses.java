@@ -34,7 +34,7 @@ public final class HoldLapses {
         long soonestUs = Long.MAX_VALUE;
         String device = "";
         for (Line line : HeldOutputs.mayBearOn(context, when) ? when.lines() : List.<Line>of()) {
-            for (Holding hold : line instanceof Line.Seek seek
+            for (Holding hold : line instanceof Line.Seek seek && !seek.underHolds()
                     ? HeldOutputs.heldOutput(context, seek).map(Output::holds).orElse(List.of())
                     : List.<Holding>of()) {
                 long inUs = ActuatorHolds.isBrief(hold) ? leftUs(hold) : Long.MAX_VALUE;

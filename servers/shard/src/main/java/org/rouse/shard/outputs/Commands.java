@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.rules.AbleLines;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
@@ -46,6 +47,11 @@ public record Commands(
 
     Op op(Effect effect) {
         return Ops.op(effect, 0, urgency);
+    }
+
+    /** Whether it delivers what was left out. */
+    boolean delivers() {
+        return follows != null && AbleLines.isOwed(follows.getNumber());
     }
 
     boolean isSafety() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Holder;
@@ -19,6 +20,7 @@ import org.rouse.rules.TreeScope;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.participant.WorkKind;
 import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.PriorityLayers;
@@ -29,7 +31,7 @@ import org.rouse.tuples.Value;
 
 /**
  * Keeps holds from leaving a commit half applied in the plant. A tied transaction waits while a hold would mask one of its commands, and
- * any waits while a hold contradicts one of its reads. A {@code safety} put brings a release for each lower hold on its output.
+ * any waits while a hold or a left-out put contradicts one of its reads. A {@code safety} put brings a release for each lower hold on its output.
  */
 final class HoldClause {
     private final BuildingOutputs outputs;
@@ -96,16 +98,16 @@ final class HoldClause {
         return noted;
     }
 
-    /** Whether the device of these effects has a hold, or anybody is to give it one. */
+    /** Whether the device of these effects has a hold, or anybody is to give it one, or a command to it is left out. */
     private boolean mayMeetAHold(List<Effect> effects) {
         String device = effects.get(0).bag();
-        Predicate<Effect> isAHold = effect -> effect.eventual() instanceof Effect.Hold;
+        Predicate<Effect> isAHold = effect -> effect.eventual() instanceof Effect.Hold || effect.leftOut() != null;
         return !outputs.state().device(device).hasPlainOutputs()
                 || Lists.any(effects, isAHold)
                 || Lists.any(outputs.claims().on(device), claim -> Lists.any(claim.effects(), isAHold))
                 || Lists.any(
                         outputs.state().staged().on(device),
-                        part -> Lists.any(part.getOpsList(), op -> op.getVerb() == Verb.HOLD));
+                        part -> LeftOut.is(part) || Lists.any(part.getOpsList(), op -> op.getVerb() == Verb.HOLD));
     }
 
     /** One device's effects. A read is judged after the holds and releases above it, and a command after its whole stage. */
@@ -122,9 +124,9 @@ final class HoldClause {
                 holds(op).play(op);
                 stage.add(op);
             } else {
-                obstacle = holds(effect.bag(), Ops.point(effect))
-                        .keepers()
-                        .filter(hold -> contradicts(hold, effect))
+                PlayedHolds holds = holds(effect.bag(), Ops.point(effect));
+                obstacle = Stream.concat(holds.keepers(), holds.leftOutPuts())
+                        .filter(command -> contradicts(command, effect))
                         .findFirst()
                         .orElse(null);
             }
@@ -224,20 +226,24 @@ final class HoldClause {
                 List.of(device, point), any -> new PlayedHolds(outputs.get(device, point), commands, kind));
     }
 
-    private static boolean contradicts(Op hold, Effect look) {
-        Tuple held = Protos.tuple(hold.getEntry().getTuple());
+    private static boolean contradicts(Op command, Effect look) {
+        Tuple held = Protos.tuple(command.getEntry().getTuple());
+        boolean isBase = command.getVerb() == Verb.PUT;
         return look instanceof Effect.Read read
-                ? !read.underHolds() && !read.pattern().fits(held)
+                ? (isBase || !read.underHolds()) && !read.pattern().fits(held)
                 : look instanceof Effect.Absent absent
-                        && !absent.underHolds()
+                        && (isBase || !absent.underHolds())
                         && absent.pattern().fits(held);
     }
 
-    private static Judgment.Wait waitFor(Op hold) {
+    private static Judgment.Wait waitFor(Op command) {
         return new Judgment.Wait(
                 Judgment.Plain.HOLD,
-                hold.getBag(),
-                "the output is held at " + PriorityLayers.value(hold) + " by " + ActuatorHolds.named(hold) + " on "
-                        + Ops.point(hold));
+                command.getBag(),
+                command.getVerb() == Verb.PUT
+                        ? "a put of " + PriorityLayers.value(command) + " on " + Ops.point(command)
+                                + " was left out, and has yet to be delivered"
+                        : "the output is held at " + PriorityLayers.value(command) + " by "
+                                + ActuatorHolds.named(command) + " on " + Ops.point(command));
     }
 }

@@ -44,9 +44,8 @@ final class LatchClause {
             Output output = outputs.get(effect);
             Tuple command = Ops.entry(effect).tuple();
             latched = unnamed.isEmpty() ? effect.bag() : latched;
-            for (SafetyCommand latch : holds
-                    ? Lists.concat(output.latchesOnceDelivered(), output.owedLatches())
-                    : output.latchesOnceDelivered()) {
+            for (SafetyCommand latch :
+                    holds ? Lists.concat(output.committedLatches(), output.owedLatches()) : output.committedLatches()) {
                 if (!isNamed(latch, commands, kind)
                         && !Protos.tuple(latch.getTuple()).equals(command)) {
                     unnamed.add(latch);

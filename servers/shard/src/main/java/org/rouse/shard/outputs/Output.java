@@ -28,6 +28,7 @@ import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.CommittedOutputs;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.Latches;
 import org.rouse.shard.state.LeftOut;
@@ -128,20 +129,30 @@ public final class Output {
                 .toList();
     }
 
-    /** Its latches once the puts that were left out have been delivered. Those have taken one another's place, so they have one value. */
-    List<SafetyCommand> latchesOnceDelivered() {
-        List<SafetyCommand> latches = latches();
-        for (Owed owed : owed()) {
-            if (LeftOut.is(owed.part) && owed.op.getVerb() == Verb.PUT) {
-                latches = new ArrayList<>(latches);
-                latches.removeIf(
-                        latch -> !latch.getTuple().equals(owed.op.getEntry().getTuple()));
-                if (owed.part.getUrgency() == Urgency.SAFETY) {
-                    latches.add(Latches.command(owed.op, owed.part.getStage().getTxn(), owed.part.getSafetyRule()));
-                }
-            }
-        }
-        return latches;
+    /** Its latches with all that was left out. */
+    List<SafetyCommand> committedLatches() {
+        return CommittedOutputs.latches(outputs.state(), name, point);
+    }
+
+    /** Whether a left-out {@code safety} put marks all the holds that it ends. Older entries pass over the brief ones. */
+    boolean marksEndedHolds() {
+        return outputs.state().factVersion() >= LeftOut.CATCH_UP_VERSION;
+    }
+
+    /** The value that it would show had its device never been absent, or null if it has none. */
+    public @Nullable Value committed() {
+        return CommittedOutputs.value(outputs.state(), name, point, outputs.nowUs());
+    }
+
+    /** The holds that would then keep it: now, and as timed ones end. */
+    public List<Op> committedKeepers() {
+        return CommittedOutputs.holds(outputs.state(), name, point, outputs.nowUs())
+                .reachable();
+    }
+
+    /** The put that has replaced its base value, and has yet to be delivered. */
+    public @Nullable Op leftOutPut() {
+        return CommittedOutputs.leftOutPut(outputs.state(), name, point);
     }
 
     /** In the order of their commits. */

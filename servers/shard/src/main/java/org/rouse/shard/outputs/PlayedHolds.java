@@ -11,9 +11,12 @@ import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Verb;
+import org.rouse.rules.AbleLines;
 import org.rouse.shard.participant.WorkKind;
 import org.rouse.shard.proto.Holding;
+import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.Lists;
+import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.PriorityLayers;
 import org.rouse.tuples.DeviceTupleIds;
 
@@ -30,11 +33,15 @@ final class PlayedHolds {
     /** These may come at any time, or never. */
     private final List<Op> owed = new ArrayList<>(0);
 
+    /** Those of them that have committed, and were left out. */
+    private final List<Op> leftOut = new ArrayList<>(0);
+
     private final PriorityLayers layers;
+    private final boolean endsOnlyMarked;
 
     /**
-     * A follow-up waits for no hold that is only owed, or the stages of two commits could wait for each other. A {@code safety} one sees
-     * those that lesser commits before its own owe, to end them.
+     * A follow-up waits for no hold that waits after {@code then}, or the stages of two commits could wait for each other. A {@code safety}
+     * one sees those that lesser commits before its own owe, to end them. A hold that was left out counts for all but deliveries.
      */
     PlayedHolds(Output output, Commands commands, WorkKind kind) {
         PriorityLayers sure = new PriorityLayers();
@@ -45,16 +52,28 @@ final class PlayedHolds {
                 own.add(hold.getOp());
             }
         }
-        for (Output.Owed each : output.owed()) {
-            if (kind.isFollowUp() && (!commands.isSafety() || each.part().getUrgency() == Urgency.SAFETY)) {
-                break;
+        boolean delivers = commands.delivers();
+        endsOnlyMarked = delivers && output.marksEndedHolds();
+        boolean seesStages = !kind.isFollowUp() || commands.isSafety();
+        for (Output.Owed each : delivers ? List.<Output.Owed>of() : output.owed()) {
+            seesStages &= !kind.isFollowUp() || each.part().getUrgency() != Urgency.SAFETY;
+            if (LeftOut.is(each.part())) {
+                leftOut.add(each.op());
             }
-            owed.add(each.op());
+            if (seesStages || LeftOut.is(each.part())) {
+                owed.add(each.op());
+            }
         }
         for (Output.Claimed other : output.claimed()) {
-            if (other.claim().isAhead() && other.op().getStage() == 0 && movesHolds(other.op())) {
+            if (!other.claim().isAhead()) {
+                continue;
+            }
+            if (other.op().getStage() == 0 && movesHolds(other.op())) {
                 sure.play(other.op());
-            } else if (other.claim().isAhead() && !kind.isFollowUp()) {
+            } else if (AbleLines.isOwed(other.op().getStage()) && !delivers) {
+                leftOut.add(other.op());
+                owed.add(other.op());
+            } else if (!kind.isFollowUp()) {
                 owed.add(other.op());
             }
         }
@@ -65,6 +84,7 @@ final class PlayedHolds {
     /** Takes any op of the transaction's own, and says whether that has ended a hold. */
     boolean play(Op op) {
         if (!movesHolds(op)) {
+            leftOut.removeIf(put -> op.getStage() == 0 && Ops.replaces(op, put));
             return false;
         }
         own.add(op);
@@ -76,16 +96,24 @@ final class PlayedHolds {
         return layers.all();
     }
 
-    /** The holds that a {@code safety} put ends. The lowest comes first, so that the output moves once. */
+    /**
+     * The holds that a {@code safety} put ends. The lowest comes first, so that the output moves once. One that was left out ends only
+     * those that stood at its commit.
+     */
     List<Op> belowSafety() {
         return all().stream()
-                .filter(hold -> hold.getPriority() != Urgency.SAFETY)
+                .filter(hold -> hold.getPriority() != Urgency.SAFETY && (!endsOnlyMarked || hold.getToBeReleased()))
                 .toList();
     }
 
-    /** The holds that keep the output now, or will as timed ones end. */
+    /** The holds that keep the output now, or will as timed ones end or what was left out is delivered. */
     Stream<Op> keepers() {
-        return layers.reachable().stream().filter(hold -> !isOwed(hold));
+        return layers.reachable().stream().filter(hold -> !isOwed(hold) || leftOut.contains(hold));
+    }
+
+    /** The put that has replaced the base value which the transaction finds, and was left out. */
+    Stream<Op> leftOutPuts() {
+        return leftOut.stream().filter(op -> op.getVerb() == Verb.PUT);
     }
 
     /**

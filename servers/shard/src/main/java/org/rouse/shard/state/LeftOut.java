@@ -1,5 +1,6 @@
 package org.rouse.shard.state;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.rouse.rules.AbleLines;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.Line;
 import org.rouse.rules.RuleText;
+import org.rouse.shard.proto.Holding;
 import org.rouse.shard.proto.StagedPart;
 
 /**
@@ -29,6 +31,9 @@ import org.rouse.shard.proto.StagedPart;
  * like any part that is owed, and reaches its device only through the judge.
  */
 public final class LeftOut {
+    /** From here on a part is delivered op by op, and a snapshot takes in nothing that is owed. */
+    public static final int CATCH_UP_VERSION = 7;
+
     private LeftOut() {}
 
     /** Why the log says that the device takes no command, or null. A broken probe leaves its device's outputs working. */
@@ -53,14 +58,74 @@ public final class LeftOut {
         return AbleLines.isOwed(part.getStage().getNumber());
     }
 
-    /** The device's left-out parts that have yet to be delivered, in the order of their commits. */
+    /** The device's left-out parts that have yet to be delivered, in the order in which they came to count. */
     public static List<StagedPart> owedTo(ShardState state, String device) {
         List<StagedPart> parts = state.staged.on(device);
         return parts.isEmpty()
                 ? parts
                 : parts.stream()
                         .filter(part -> is(part) && part.getOpsCount() > 0)
+                        .sorted(Comparator.comparingLong(StagedPart::getSinceSteadyUs))
                         .toList();
+    }
+
+    /** Their ops on one output. */
+    public static List<Op> owedTo(ShardState state, String device, String point) {
+        List<StagedPart> parts = owedTo(state, device);
+        return parts.isEmpty()
+                ? List.of()
+                : parts.stream()
+                        .flatMap(part -> part.getOpsList().stream())
+                        .filter(op -> Ops.point(op).equals(point))
+                        .toList();
+    }
+
+    /** Whether the hold is newer than the one that is left out, and was given first. */
+    public static boolean liesBeneath(Op owed, Op hold) {
+        return owed.getPriority() == hold.getPriority() && owed.getBeneathList().contains(hold.getOwner());
+    }
+
+    /** A hold is being carried out. The older ones of its priority that are still left out must not come to lie on top of it. */
+    static void passedBy(ShardState state, Op hold, @Nullable Stage follows) {
+        if (state.factVersion < CATCH_UP_VERSION || hold.getVerb() != Verb.HOLD) {
+            return;
+        }
+        List<Holding> standing =
+                state.device(hold.getBag()).output(Ops.point(hold)).holds();
+        for (StagedPart part : owedTo(state, hold.getBag())) {
+            if (part.getStage().equals(follows)) {
+                return;
+            }
+            StagedPart.Builder passed = part.toBuilder();
+            for (Op.Builder owed : passed.getOpsBuilderList()) {
+                if (owed.getVerb() == Verb.HOLD
+                        && owed.getPriority() == hold.getPriority()
+                        && Ops.point(owed.build()).equals(Ops.point(hold))) {
+                    List<String> newer = standing.stream()
+                            .map(Holding::getOp)
+                            .filter(other -> Ops.replaces(other, hold) || liesBeneath(owed.build(), other))
+                            .map(Op::getOwner)
+                            .toList();
+                    owed.clearBeneath().addAllBeneath(newer);
+                }
+            }
+            if (!passed.build().equals(part)) {
+                state.staged.change(part, passed);
+            }
+        }
+    }
+
+    /** The part once a follow-up has carried out this op of it. Only one that is left out may go in several. */
+    static StagedPart.Builder afterItsFollowUp(ShardState state, StagedPart part, Op done) {
+        StagedPart.Builder rest = part.toBuilder().clearOps();
+        return state.factVersion >= CATCH_UP_VERSION && is(part)
+                ? rest.addAllOps(Lists.only(part.getOpsList(), op -> !isAtThePlaceOf(done, op)))
+                : rest;
+    }
+
+    /** Whether both are for one output's base value, or for its hold of one priority and owner. */
+    public static boolean isAtThePlaceOf(Op one, Op other) {
+        return Ops.replaces(one, other) && Ops.replaces(other, one);
     }
 
     /** The lines that deliver the part. They need the device, and no hold stops them, since the rest of their commit has not waited. */
@@ -125,6 +190,7 @@ public final class LeftOut {
                     endsOfWaitingHolds(state, op).forEach(release -> state.staged.written(release, left, txn, follows));
                 }
             }
+            state.shardBags.touch(device);
             state.unapplied.leftOut(former.getStage().getTxn(), StagedParts.nameInCommit(former));
             state.staged.addLeftOut(
                     StagedPart.newBuilder()
@@ -147,7 +213,9 @@ public final class LeftOut {
         if (command.getVerb() == Verb.PUT) {
             state.staged.supersede(
                     command.getBag(),
-                    follows,
+                    state.factVersion >= CATCH_UP_VERSION && follows != null && !AbleLines.isOwed(follows.getNumber())
+                            ? null
+                            : follows,
                     (owed, part) -> is(part)
                             && Ops.point(command).equals(Ops.point(owed))
                             && (owed.getVerb() == Verb.HOLD
@@ -161,15 +229,16 @@ public final class LeftOut {
     /** Its delivery would release them, but a reset may take its place before that. */
     private static void endLowerHolds(ShardState state, Op command) {
         if (command.getVerb() == Verb.PUT) {
-            state.device(command.getBag()).change(Ops.point(command), LoggedOutput::withLesserHoldsToBeReleased);
+            state.device(command.getBag())
+                    .change(
+                            Ops.point(command),
+                            output -> output.withLesserHoldsToBeReleased(state.factVersion >= CATCH_UP_VERSION));
         }
     }
 
     /** Whether the output has yet to be given any left-out command. */
     public static boolean isOwedTo(ShardState state, String device, String point) {
-        return Lists.any(
-                owedTo(state, device),
-                part -> Lists.any(part.getOpsList(), op -> Ops.point(op).equals(point)));
+        return !owedTo(state, device, point).isEmpty();
     }
 
     /** A left-out {@code safety} put has no releases until it is delivered. The lower holds that wait after {@code then} must end now. */

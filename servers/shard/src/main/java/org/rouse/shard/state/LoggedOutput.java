@@ -122,13 +122,13 @@ public record LoggedOutput(String point, List<Holding> holds, List<SafetyCommand
         return op.getVerb() == Verb.HOLD ? rest.withHolds(Lists.concat(rest.holds, List.of(made.build()))) : rest;
     }
 
-    /** A brief hold is its device's to end. */
-    LoggedOutput withLesserHoldsToBeReleased() {
-        return mapHolds(hold -> hold.getOp().getPriority() == Urgency.SAFETY || ActuatorHolds.isBrief(hold)
-                ? hold
-                : hold.toBuilder()
-                        .setOp(hold.getOp().toBuilder().setToBeReleased(true))
-                        .build());
+    LoggedOutput withLesserHoldsToBeReleased(boolean briefOnesToo) {
+        return mapHolds(
+                hold -> hold.getOp().getPriority() == Urgency.SAFETY || (ActuatorHolds.isBrief(hold) && !briefOnesToo)
+                        ? hold
+                        : hold.toBuilder()
+                                .setOp(hold.getOp().toBuilder().setToBeReleased(true))
+                                .build());
     }
 
     /** After a boot or a join. The brief holds of some parts go on, such as those that are still pending. */

@@ -95,7 +95,8 @@ public final class ReleasedHolds {
     }
 
     private static List<Op> owedTo(ShardState state, String name) {
-        return LeftOut.owedTo(state, name).stream()
+        return state.staged.on(name).stream()
+                .filter(LeftOut::is)
                 .flatMap(part -> part.getOpsList().stream().map(op -> PriorityLayers.asPlayed(op, part.getUrgency())))
                 .toList();
     }

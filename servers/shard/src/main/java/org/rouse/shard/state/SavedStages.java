@@ -97,6 +97,9 @@ public final class SavedStages {
 
     private StagedPart restored(ShardState state, StagedPart part, long steadyUs, long wallUs) {
         StagedPart.Builder now = part.toBuilder().setSinceSteadyUs(steadyUs).clearCommittedSteadyUs();
+        if (state.factVersion >= LeftOut.CATCH_UP_VERSION && LeftOut.is(part)) {
+            now.setSinceSteadyUs(part.getSinceSteadyUs() - saved.getSteadyUs() + steadyUs);
+        }
         if (part.hasTiming()) {
             now.setTiming(restored(part.getTiming(), steadyUs));
         }

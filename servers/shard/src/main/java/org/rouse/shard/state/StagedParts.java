@@ -251,7 +251,7 @@ public final class StagedParts {
         }
         Slot own = follows == null ? null : index.find(follows, op.getBag());
         if (own != null) {
-            replace(own, own.part().toBuilder().clearOps().setNumber(op.getNumber()));
+            replace(own, LeftOut.afterItsFollowUp(state, own.part(), op).setNumber(op.getNumber()));
             if (state.factVersion >= 5 && op.getVerb() == Verb.HOLD) {
                 index.of(own.part().getStage().getTxn()).stream()
                         .filter(later -> later.part().getBag().equals(op.getBag()))

@@ -271,6 +271,7 @@ final class TransactionFacts {
                 }
             } else {
                 DeviceFacts.hold(state, op, steadyUs);
+                LeftOut.passedBy(state, op, follows);
             }
             DeviceState device = bag.device(state);
             if (op.getNumber() > 0 && device != null) {
