@@ -15,18 +15,29 @@ public final class WorkMarks {
 
     private WorkMarks() {}
 
-    /** Whether {@code seen} is work that the member of {@code own} did not find on its disk. */
-    public static boolean speaksAgainst(WorkMark seen, WorkMark own) {
-        return own.hasFound()
-                && seen.getLife() != own.getLife()
-                && ORDER.compare(seen.getReached(), own.getFound()) > 0;
+    /** Places can be compared only along one history. */
+    public static boolean isBeyond(LogPlace place, LogPlace other) {
+        return ORDER.compare(place, other) > 0;
+    }
+
+    public static LogPlace earlier(LogPlace one, LogPlace other) {
+        return isBeyond(one, other) ? other : one;
+    }
+
+    public static LogPlace later(LogPlace one, LogPlace other) {
+        return isBeyond(one, other) ? one : other;
+    }
+
+    /** Whether {@code seen} is work of another life, for which the member of {@code own} has not accounted. */
+    private static boolean speaksAgainst(WorkMark seen, WorkMark own) {
+        return own.hasFound() && isBeyond(seen.getReached(), own.getFound());
     }
 
     /** Whether a witness takes {@code told} in place of {@code kept}. It never gives up a mark to the disk that this speaks against. */
     public static boolean replaces(WorkMark told, @Nullable WorkMark kept) {
         return kept == null
                 || (kept.getLife() == told.getLife()
-                        ? ORDER.compare(told.getReached(), kept.getReached()) > 0
+                        ? isBeyond(told.getReached(), kept.getReached())
                         : !speaksAgainst(kept, told));
     }
 }

@@ -215,7 +215,12 @@ final class AdminRoutes {
     }
 
     void vouch(Call call, TokenGrant by) {
-        confirm(call, coordinator.vouchFor(Spelling.composed(call.path("name")), by.name()));
+        call.await(
+                coordinator.vouchFor(Spelling.composed(call.path("name")), by.name()),
+                isPaused -> call.reply(200, json -> {
+                    json.writeStringField("name", call.path("name"));
+                    json.writeBooleanField("paused", isPaused);
+                }));
     }
 
     void allowFounding(Call call, TokenGrant by) {

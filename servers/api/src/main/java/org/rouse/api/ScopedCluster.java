@@ -263,7 +263,7 @@ record ScopedCluster(Coordinator whole, TokenGrant grant, Call call) implements 
     }
 
     @Override
-    public CompletableFuture<Void> vouchFor(String building, String by) {
+    public CompletableFuture<Boolean> vouchFor(String building, String by) {
         throw denied();
     }
 

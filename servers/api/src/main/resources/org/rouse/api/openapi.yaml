@@ -774,9 +774,18 @@ paths:
       - {name: name, in: path, required: true, example: clinic, description: A building., schema: {type: string}}
     put:
       operationId: vouch
-      summary: Let this coordinator, the only one at its site, serve a building from its disk with no other witness. Needs the role admin.
+      summary: Let this coordinator, the only one at its site, serve a building from its disk with no other witness. If one has shown the disk to be old, this starts a new epoch. Needs the role admin.
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200":
+          description: The word is in the audit.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, paused]
+                properties:
+                  name: {type: string}
+                  paused: {type: boolean, description: The building serves only once it is resumed.}
         default: {$ref: "#/components/responses/Error"}
   /v1/founding:
     put:

@@ -224,8 +224,8 @@ final class FakeCoordinator implements Coordinator {
     public void allowFounding(String by) {}
 
     @Override
-    public CompletableFuture<Void> vouchFor(String building, String by) {
-        return CompletableFuture.allOf();
+    public CompletableFuture<Boolean> vouchFor(String building, String by) {
+        return CompletableFuture.completedFuture(false);
     }
 
     @Override

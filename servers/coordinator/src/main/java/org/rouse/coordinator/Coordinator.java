@@ -182,8 +182,8 @@ public interface Coordinator {
     /** Starts to give every shard, and the catalog, this many members. They go on serving meanwhile. */
     CompletableFuture<Void> setReplicas(int replicas, String by);
 
-    /** An operator's word that this node's disk is fit to serve a building that it holds alone. It completes once that is in the audit. */
-    CompletableFuture<Void> vouchFor(String building, String by);
+    /** An operator's word that this node's disk is fit to serve a building that it holds alone. Once that is in the audit, it gives whether the building is paused. */
+    CompletableFuture<Boolean> vouchFor(String building, String by);
 
     /** An operator's word that the coordinators which the cluster file lacks hold no cluster. A node that has one ignores it. */
     void allowFounding(String by);

@@ -499,7 +499,7 @@ public final class CoordinatorNode implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<Void> vouchFor(String building, String by) {
+    public CompletableFuture<Boolean> vouchFor(String building, String by) {
         return OperatorsWord.give(
                 hostedGroups,
                 building,

@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.peers.DiskPast;
 import org.rouse.coordinator.peers.GuardedTransport;
 import org.rouse.coordinator.peers.LeaderCaller;
 import org.rouse.coordinator.peers.LeaderEndpoint;
@@ -21,6 +24,7 @@ import org.rouse.coordinator.proto.Placement;
 import org.rouse.coordinator.proto.Question;
 import org.rouse.coordinator.proto.Result;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.WorkMark;
 import org.rouse.platform.Loop;
 import org.rouse.replication.MachineImage;
@@ -28,6 +32,7 @@ import org.rouse.replication.Member;
 import org.rouse.replication.MemberStatus;
 import org.rouse.replication.Replica;
 import org.rouse.replication.ReplicaNode;
+import org.rouse.shard.recovery.RecoveryOrder;
 
 /**
  * What one node has of one group: always a way to call its leader, and a replica if the directory says so. Its methods
@@ -60,7 +65,6 @@ final class Group {
     private long appliedBytes;
     private final long nonce;
     private volatile LoneLog loneLog;
-    private @Nullable WorkMark lastOfTurn;
 
     /** What the groups of one node share. {@code listed} are the coordinators that it was told of at its start. */
     record Node(
@@ -69,8 +73,10 @@ final class Group {
             NodeHeartbeats peers,
             SiteReach reach,
             Testimony testimony,
+            DiskPast past,
             WorkReports work,
             Consumer<WorkMark> reporter,
+            BooleanSupplier isAtASite,
             List<String> listed,
             ListedPlaces places,
             boolean listsTheFirst) {}
@@ -82,7 +88,7 @@ final class Group {
         this.node = node;
         this.services = services;
         nonce = firstCallId;
-        loneLog = new LoneLog(name, nonce, node.testimony);
+        loneLog = new LoneLog(name, nonce, loop, node);
         leaderEndpoint = new LeaderEndpoint(name, loop, node.transport);
         caller = new LeaderCaller(name, loop, node.transport, leaderEndpoint, firstCallId, this::waitingFor);
     }
@@ -111,6 +117,7 @@ final class Group {
                 member = null;
                 service = null;
                 held.remove();
+                loneLog.end();
             }
             steerSoon();
         });
@@ -157,7 +164,7 @@ final class Group {
             Member held = member;
             if (held != null && held.forceRecovery()) {
                 forcedInVersion = directoryVersion;
-                loneLog.trust();
+                loneLog.giveUpLostCommits(RecoveryOrder.FORCED_PAUSE);
             }
         });
     }
@@ -168,7 +175,7 @@ final class Group {
             Member held = member;
             if (held != null
                     && held.members().size() == 1
-                    && (accuser() != null
+                    && (loneLog.leadsAgainstAWitness()
                             || !new GroupOutlook(this, node)
                                     .againstIgnoringAGateway(true)
                                     .isEmpty())) {
@@ -182,38 +189,18 @@ final class Group {
         return isAloneAtASite() && !hasRejoined() && !node.testimony.vouchesFor(name);
     }
 
-    boolean isAloneAtASite() {
+    private boolean isAloneAtASite() {
         Placement place = placement;
         return !place.getSite().isEmpty() && place.getHoldersList().equals(List.of(self()));
     }
 
-    /** Only on the loop. The member is the only voter, and has yet to lead. */
-    void startsAlone() {
-        if (!wasForced()) {
-            loneLog.startsAloneFrom(logEnd());
-        }
+    /** Whether witnesses follow this member's log while it is the only voter. A move that has only begun changes nothing in that. */
+    boolean hasWitnesses() {
+        return !name.equals(Directories.CATALOG) && node.isAtASite.getAsBoolean();
     }
 
-    /** A witness that has seen later work of this building than the disk had, or null. */
-    @Nullable
-    String accuser() {
-        return isAloneAtASite() ? loneLog.accuser() : null;
-    }
-
-    /** The first entry of a turn is reported ahead of its answer, and the rest together. */
-    private void report(long term, long index) {
-        WorkMark mark = loneLog.markOf(term, index);
-        if (lastOfTurn == null) {
-            node.reporter.accept(mark);
-            loop.execute(() -> {
-                WorkMark last = requireNonNull(lastOfTurn);
-                lastOfTurn = null;
-                if (membershipReconciler != null && !last.equals(mark)) {
-                    node.reporter.accept(last);
-                }
-            });
-        }
-        lastOfTurn = mark;
+    LoneLog loneLog() {
+        return loneLog;
     }
 
     /** Only on the loop. */
@@ -348,7 +335,7 @@ final class Group {
     private void open(Placement place) {
         ReplicatedService fresh = services.get();
         founders = place.getFoundersList();
-        loneLog = new LoneLog(name, nonce ^ loop.wallUs(), node.testimony);
+        loneLog = new LoneLog(name, nonce ^ loop.wallUs(), loop, node);
         boolean founder = place.getFoundersList().contains(self())
                 && !place.getDepartedList().contains(self());
         Member opened = founder
@@ -359,6 +346,7 @@ final class Group {
         fresh.attach(opened);
         service = fresh;
         member = opened;
+        loneLog.opened(opened.status());
     }
 
     /** Passes everything on, and notices when the leadership begins and ends. */
@@ -373,20 +361,11 @@ final class Group {
         public void apply(long index, long term, byte[] entry) {
             appliedBytes += entry.length;
             Member held = member;
-            if (loneLog.isJudged() && held != null && held.members().size() > 1) {
-                loneLog.trust();
-            }
-            boolean leadsAlone = membershipReconciler != null && isAloneAtASite();
-            long epoch = leadsAlone ? service.epochMark() : 0;
-            if (leadsAlone) {
-                report(term, index);
+            if (held != null && hasWitnesses()) {
+                loneLog.committed(term, index, held.members().equals(List.of(self())));
             }
             service.apply(index, term, entry);
-            // A new epoch gives up whatever the log has lost.
-            if (leadsAlone && service.epochMark() != epoch) {
-                loneLog.trust();
-                report(term, index);
-            }
+            loneLog.applied(term, index, service.epoch());
             MembershipReconciler leading = membershipReconciler;
             if (leading != null) {
                 leading.applied();
@@ -426,6 +405,12 @@ final class Group {
 
         @Override
         public void startedLeading(long term) {
+            Pause owed = loneLog.startedLeading(service.epoch());
+            if (owed != null) {
+                service.beginAnEpoch(owed);
+            } else if (loneLog.leadsAgainstAWitness()) {
+                resignIfRefuted();
+            }
             service.startedLeading(term);
             leaderEndpoint.startServing(service);
             MembershipReconciler begun =
@@ -439,7 +424,7 @@ final class Group {
         public void stoppedLeading() {
             requireNonNull(membershipReconciler).stop();
             membershipReconciler = null;
-            node.work.withdraw(name);
+            loneLog.stoppedLeading();
             // First, so that the "unavailable" of each open request is not passed on: its caller asks the next leader.
             leaderEndpoint.stopServing();
             service.stoppedLeading();

@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.peers.PeerSurvey;
-import org.rouse.coordinator.peers.Testimony;
 import org.rouse.coordinator.proto.Heartbeat;
+import org.rouse.coordinator.proto.KeptPast;
 import org.rouse.coordinator.proto.Leaderless;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.replication.HostKnowledge;
@@ -114,23 +114,24 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
 
     @Override
     public String againstLeadingAlone(boolean vouchedFor) {
-        if (!vouchedFor) {
-            group.startsAlone();
-        }
         String doubt = againstHoldingAlone(vouchedFor);
         // Last, since a witness that has just been counted has also said what it has seen.
-        String accuser = group.accuser();
-        if (accuser != null) {
-            return accuser + " has seen commits of this building that this disk lacks, so the disk is an old copy."
-                    + " Start it on its latest disk. To go on without those commits, run at this site: rouse vouch "
-                    + group.name() + ", and then start a new epoch with rouse pause";
+        String accusation = group.loneLog().accusation();
+        if (!accusation.isEmpty()) {
+            return accusation + ", so the disk is an old copy. Start it on its latest disk."
+                    + " To give up what it lacks, run at this site: rouse vouch " + group.name()
+                    + ". That starts a new epoch, and leaves the building paused";
         }
-        return doubt.isEmpty() && !vouchedFor && mayYetHearAGateway() ? LISTENING : doubt;
+        return doubt.isEmpty()
+                        && !vouchedFor
+                        && (mayYetHearAGateway() || node.past().isUnsettled(group.name()))
+                ? LISTENING
+                : doubt;
     }
 
     /** The line may have been down for days, so a gateway may know more. */
     private boolean mayYetHearAGateway() {
-        return group.isAloneAtASite()
+        return group.hasWitnesses()
                 && !node.peers().hasListenedFor(TRYING_THE_LINE_US)
                 && node.testimony()
                         .awaitsAGatewayOf(group.name(), node.peers().census().own());
@@ -156,13 +157,13 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
 
     /** A move that has only begun cannot end without the member, so it stops none whose log is known to be its latest. */
     String againstIgnoringAGateway(boolean vouchedFor) {
-        Testimony.Departure word = node.testimony().departureOf(group.name());
+        KeptPast.Departure word = node.past().departureOf(group.name());
         return word == null
-                        || (vouchedFor && !word.complete())
+                        || (vouchedFor && !word.getComplete())
                         || group.wasForced()
                         || isInTouchWithTheCatalog(node.peers().census())
                 ? ""
-                : "the gateway " + word.gateway() + " knows that this building has been given to other coordinators,"
+                : "the gateway " + word.getGateway() + " knows that this building has been given to other coordinators,"
                         + " so this disk may be old. Bring the line back. Forcing recovery may lose commits";
     }
 

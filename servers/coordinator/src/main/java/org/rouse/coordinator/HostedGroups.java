@@ -21,8 +21,10 @@ import org.rouse.coordinator.catalog.Certificates;
 import org.rouse.coordinator.catalog.ClusterVersions;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.catalog.KeptSites;
+import org.rouse.coordinator.catalog.Places;
 import org.rouse.coordinator.catalog.RevocationBackup;
 import org.rouse.coordinator.catalog.Tokens;
+import org.rouse.coordinator.peers.DiskPast;
 import org.rouse.coordinator.peers.GatewayService;
 import org.rouse.coordinator.peers.GuardedTransport;
 import org.rouse.coordinator.peers.LeaderCaller;
@@ -96,6 +98,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
     private volatile long tokensVersion;
     private volatile SiteMap siteMap = SiteMap.FLAT;
     private volatile boolean stopping;
+    private volatile boolean isAtASite;
 
     HostedGroups(Directory founding, NodeSettings settings, NodeResources resources, NodeListener listener) {
         release = settings.release();
@@ -108,13 +111,14 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
         disk = new WatchedDisk(resources.disk(), loop::nowUs);
         random = new SplittableRandom(resources.random().nextLong());
         transport = new GuardedTransport(resources.transport(), this::isCoordinator);
-        Testimony testimony = new Testimony(self(), building -> {
+        Testimony testimony = new Testimony();
+        DiskPast past = new DiskPast(disk, resources.standIn(), building -> {
             Group named = group(building);
             if (named != null) {
                 named.resignIfRefuted();
             }
         });
-        work = new WorkReports(disk, resources.standIn(), testimony::noteWork);
+        work = new WorkReports(disk, resources.standIn(), past);
         peers = new NodeHeartbeats(
                 resources.standIn(), resources.loops(), resources.machineUs(), transport, work, this);
         reach = new SiteReach(self(), peers, loop);
@@ -130,14 +134,17 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
                 peers,
                 reach,
                 testimony,
+                past,
                 work,
                 this::report,
+                () -> isAtASite,
                 founding.getCoordinatorsList().stream().map(Seat::getNode).toList(),
                 places,
                 settings.listsTheFirst());
         onDisk = new HashSet<>(shared.replicas().groupsOnDisk());
-        desk = new GatewayService(loop, transport, testimony, work, () -> doubts().hasTheLatest(), () -> groups.stream()
-                .anyMatch(Group::lacksAWitness));
+        desk = new GatewayService(
+                loop, transport, testimony, past, work, () -> doubts().hasTheLatest(), () -> groups.stream()
+                        .anyMatch(Group::lacksAWitness));
         VolumeHost volumes = new VolumeHost(disk, resources.background(), transport, listener::fatal, this::contained);
         ShardHost shardHost = new NodeShardHost(
                 this, resources, listener, heapLimits, settings.logSizes().sharedFileBytes());
@@ -156,6 +163,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
             first = Objects.requireNonNullElse(file.load(), founding);
             mark.load();
             work.load();
+            shared.past().load(isAtASite(first) ? buildingsHeld(first) : List.of());
         } catch (Disk.WriteException e) {
             listener.fatal(DirectoryFile.cannotWrite(e));
             return;
@@ -176,6 +184,17 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
         } else {
             loop.execute(begin);
         }
+    }
+
+    private boolean isAtASite(Directory known) {
+        return !Places.of(known, self()).site().isEmpty();
+    }
+
+    private List<String> buildingsHeld(Directory known) {
+        return known.getShardsList().stream()
+                .filter(shard -> shard.getHoldersList().contains(self()))
+                .map(Placement::getGroup)
+                .toList();
     }
 
     Loop loop() {
@@ -324,6 +343,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
         }
         transport.belongTo(newer);
         reach.follow(newer);
+        isAtASite = isAtASite(newer);
         siteMap = newer.getSiteVersion() == directory.getSiteVersion() ? siteMap : KeptSites.of(newer);
         coordinators = newer.getCoordinatorsList().stream().map(Seat::getNode).collect(Collectors.toSet());
         Map<String, StoredToken> tokens = new HashMap<>();

@@ -1,10 +1,13 @@
 package org.rouse.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.rouse.coordinator.catalog.Directories;
-import org.rouse.coordinator.peers.Testimony;
+import org.rouse.coordinator.proto.KeptPast;
 import org.rouse.coordinator.proto.Question;
+import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Vouched;
@@ -12,21 +15,25 @@ import org.rouse.rules.Names;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An operator's word for the disk of a site's only coordinator. It holds until that node stops, and goes into the building's audit. */
+/**
+ * An operator's word for the disk of a site's only coordinator, which goes into the building's audit. It stands in for a witness until that
+ * node stops. It overrules only a witness that has already spoken, and then the building begins a new epoch before anything else.
+ */
 final class OperatorsWord {
     private static final Logger LOG = LoggerFactory.getLogger(OperatorsWord.class);
     private static final long ASK_AGAIN_US = 1_000_000;
 
     private final HostedGroups node;
     private final String building;
-    private final CompletableFuture<Void> done = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> done = new CompletableFuture<>();
 
     private OperatorsWord(HostedGroups node, String building) {
         this.node = node;
         this.building = building;
     }
 
-    static CompletableFuture<Void> give(HostedGroups node, String building, Vouched word) {
+    /** Gives whether the building is paused. */
+    static CompletableFuture<Boolean> give(HostedGroups node, String building, Vouched word) {
         OperatorsWord given = new OperatorsWord(node, building);
         node.loop().execute(() -> given.take(word));
         return given.done;
@@ -47,6 +54,11 @@ final class OperatorsWord {
             done.completeExceptionally(new MistakeException(objection));
             return;
         }
+        LoneLog log = requireNonNull(node.group(building)).loneLog();
+        log.giveUpLostCommits(Pause.newBuilder()
+                .setBy(word.getBy())
+                .setWhy("vouched for an old disk: " + log.accusation())
+                .build());
         node.testimony().noteAnOperatorsWord(building);
         record(ShardRequest.newBuilder()
                 .setVouched(word)
@@ -61,10 +73,11 @@ final class OperatorsWord {
                     + Names.suggestion(building, node.directory().getBuildingsList());
         }
         List<String> holders = group.placement().getHoldersList();
-        if (holders.size() > 1
-                || (group.accuser() == null
-                        && !node.testimony().hasAnOperatorsWord(building)
-                        && new Witnesses(node.shared(), node.peers().census())
+        boolean isInQuestion =
+                !group.loneLog().accusation().isEmpty() || node.testimony().hasAnOperatorsWord(building);
+        if (!isInQuestion
+                && (holders.size() > 1
+                        || new Witnesses(node.shared(), node.peers().census())
                                 .areOthersAt(group.placement().getSite()))) {
             return building
                     + " is not kept by a site's only coordinator, so other coordinators must vouch for it; 'rouse status' says which";
@@ -72,10 +85,10 @@ final class OperatorsWord {
         if (!holders.contains(node.self())) {
             return building + " is kept by " + holders.get(0) + "; give that coordinator's URL with --server";
         }
-        Testimony.Departure departure = node.testimony().departureOf(building);
+        KeptPast.Departure departure = node.shared().past().departureOf(building);
         return departure == null
                 ? ""
-                : "the gateway " + departure.gateway() + " knows that " + building
+                : "the gateway " + departure.getGateway() + " knows that " + building
                         + " has been given to other coordinators, so this disk is old; bring the line back";
     }
 
@@ -84,7 +97,7 @@ final class OperatorsWord {
         node.call(building, Question.newBuilder().setShard(request).build(), result -> {
             ShardReply reply = CoordinatorNode.shardReply(result);
             if (!reply.hasUnavailable()) {
-                done.complete(null);
+                done.complete(reply.getMended().hasPause());
                 return;
             }
             done.completeExceptionally(new UnavailableException(reply.getUnavailable()));

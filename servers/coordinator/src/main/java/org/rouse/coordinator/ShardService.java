@@ -20,6 +20,7 @@ import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.Decisions;
+import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Watch;
@@ -258,8 +259,13 @@ final class ShardService implements ReplicatedService {
     }
 
     @Override
-    public long epochMark() {
-        return shard.termOffset();
+    public int epoch() {
+        return shard.committed().epoch().number();
+    }
+
+    @Override
+    public void beginAnEpoch(Pause pause) {
+        shard.beginAnEpoch(pause);
     }
 
     @Override

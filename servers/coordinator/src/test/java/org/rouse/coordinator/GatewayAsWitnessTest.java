@@ -57,6 +57,19 @@ class GatewayAsWitnessTest {
     }
 
     @Test
+    void aGatewaysWordOfAMoveOutlastsARestart() {
+        clinic.operator.waitS(1);
+        tell(newest);
+        clinic.operator.kill(4);
+        clinic.operator.start(4);
+        clinic.operator.waitS(5);
+
+        assertThatThrownBy(() -> clinic.cluster.await(clinic.cluster.node(4).vouchFor("b1", "ann")))
+                .hasMessageContaining("the gateway b1/gw knows");
+        assertThat(commits()).isFalse();
+    }
+
+    @Test
     void itCommitsNothingBeforeTheWordOfAGatewayThatTakesFourSecondsToConnect() {
         clinic.operator.waitS(3.5);
         var answer = clinic.cluster.submit(4, "b1", "early", "put b1/notes (1)");

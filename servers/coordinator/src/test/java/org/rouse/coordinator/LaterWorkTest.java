@@ -2,28 +2,18 @@ package org.rouse.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.messages.WorkMarks;
-import org.rouse.messages.proto.AskDirectory;
-import org.rouse.messages.proto.GatewayDirectory;
-import org.rouse.messages.proto.WorkMark;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
 
 /** only-replica-goes-back-unnoticed: a site's only coordinator starts on an earlier disk, and its building has not moved. */
 class LaterWorkTest {
     private static final String GATEWAY = "b1/gw";
-    private static final String MAILBOX = "directory";
 
     private final MovingBuilding clinic = new MovingBuilding(List.of("/", "/", "/", "north/"), "north,1");
     private final TestOperator operator = clinic.operator;
-    private GatewayDirectory newest = GatewayDirectory.getDefaultInstance();
-    private @Nullable WorkMark seen;
-    private boolean isGatewayUp = true;
 
     @Test
     void theLineSpeaksAgainstADiskThatLacksItsLastCommit() {
@@ -55,16 +45,16 @@ class LaterWorkTest {
 
     @Test
     void aLineThatMissedTheCommitIsNotBelievedBeforeTheGatewayIsHeard() {
-        startAGateway();
+        WitnessGateway gateway = startAGateway();
         clinic.cluster.linesDown.add("north");
         SimulatedDisk earlier = diskBeforeACommit();
-        isGatewayUp = false;
+        gateway.isUp = false;
         clinic.cluster.linesDown.clear();
         startOn(earlier);
         operator.waitS(1);
         var answer = clinic.cluster.submit(4, "b1", "early", "put b1/notes (1)");
         operator.waitS(1);
-        isGatewayUp = true;
+        gateway.isUp = true;
 
         assertThat(TestOperator.isCommitted(clinic.cluster.await(answer))).isFalse();
     }
@@ -109,6 +99,7 @@ class LaterWorkTest {
         assertThat(refusal()).contains("has seen commits");
 
         clinic.cluster.await(clinic.cluster.node(4).vouchFor("b1", "ann"));
+        operator.resume(4, "b1");
         operator.commit(4, "b1", "vouched");
         operator.waitS(1);
         operator.restart(4);
@@ -168,38 +159,7 @@ class LaterWorkTest {
         return operator.put(4, "b1", "refused").getUnavailable();
     }
 
-    /** It has its directory from the data centres, and then moves to the site. */
-    private void startAGateway() {
-        TestCluster.Life gateway = clinic.cluster.connect(GATEWAY);
-        gateway.listen(MAILBOX, gateway, (from, bytes) -> hear(bytes));
-        gateway.send(TestCluster.name(1), MAILBOX, new byte[0]);
-        operator.waitS(1);
-        clinic.cluster.places.put(GATEWAY, clinic.cluster.places.get(TestCluster.name(4)));
-        remind(gateway);
-        operator.waitS(4);
-    }
-
-    private void hear(byte[] bytes) {
-        try {
-            GatewayDirectory told = GatewayDirectory.parseFrom(bytes);
-            newest = told.getVersion() > newest.getVersion() ? told : newest;
-            told.getWorkList().forEach(mark -> seen = WorkMarks.replaces(mark, seen) ? mark : seen);
-        } catch (InvalidProtocolBufferException e) {
-            throw new AssertionError(e);
-        }
-    }
-
-    private void remind(TestCluster.Life gateway) {
-        AskDirectory.Builder word = AskDirectory.newBuilder()
-                .setVersion(newest.getVersion())
-                .setNewest(newest)
-                .setKeepsWork(true);
-        if (seen != null) {
-            word.addSeenWork(seen);
-        }
-        if (isGatewayUp) {
-            gateway.send(TestCluster.name(4), MAILBOX, word.build().toByteArray());
-        }
-        gateway.after(500_000, () -> remind(gateway));
+    private WitnessGateway startAGateway() {
+        return new WitnessGateway(operator, GATEWAY);
     }
 }

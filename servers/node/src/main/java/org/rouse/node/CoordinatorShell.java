@@ -97,6 +97,7 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
         Loop standIn = threads.adopt(prompt);
         FileDisk disk = new FileDisk(settings.data(), prompt::inCompany, task -> Threads.vital("disk", task));
         boolean hasData = disk.list().stream().anyMatch(CoordinatorNode::showsCluster);
+        FolderOwner.claim(settings.data(), credentials.identity().name(), hasData);
         Threads.daemon("warm-up", hasData ? CoordinatorShell::warmUpOnceRejoined : WARM_UP)
                 .start();
         TlsTransport transport = threads.network(standIn, Math.max(1, Math.min(4, Threads.cores() / 2)))

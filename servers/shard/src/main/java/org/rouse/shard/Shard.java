@@ -14,6 +14,7 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BarredToken;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.FromGateway;
+import org.rouse.messages.proto.Pause;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.ToGateway;
@@ -72,7 +73,9 @@ public final class Shard implements Replica.Machine {
     /** How far the steady clock is ahead of the loop's, while this member's own leader keeps it. */
     private OptionalLong leadersOffsetUs = OptionalLong.empty();
 
-    private boolean overridden;
+    /** The pause that has to be the next entry, since the log has lost its end. */
+    private @Nullable Pause owedPause;
+
     private volatile long drainedUntilUs = Long.MIN_VALUE;
 
     /** {@code loop} is the log's. The leader shares it unless it is given one of its own. */
@@ -129,11 +132,6 @@ public final class Shard implements Replica.Machine {
         });
     }
 
-    /** It changes whenever an epoch begins. */
-    public long termOffset() {
-        return committedState.state().epoch().termOffset();
-    }
-
     /** The version of the site that is committed here. */
     public long installedVersion() {
         return installedPlan().getVersion();
@@ -185,10 +183,14 @@ public final class Shard implements Replica.Machine {
         return !isLeading() || loop.nowUs() < drainedUntilUs;
     }
 
-    /** The next leader starts a new epoch before it serves anybody, so that is the next entry. */
     @Override
     public void overridden() {
-        overridden = true;
+        beginAnEpoch(RecoveryOrder.FORCED_PAUSE);
+    }
+
+    /** The next leader starts a new epoch before it serves anybody, so that is the next entry. */
+    public void beginAnEpoch(Pause pause) {
+        owedPause = pause;
     }
 
     public void request(ShardRequest request, Consumer<ShardReply> reply) {
@@ -243,7 +245,7 @@ public final class Shard implements Replica.Machine {
             throw new IllegalStateException(
                     "the leader of " + building + " in term " + leadingTerm + " was given an entry of term " + term);
         }
-        overridden = false;
+        owedPause = null;
         Epoch before = committedState.state().epoch();
         LogEntry own = proposed.poll();
         appliedTerm = term;
@@ -281,7 +283,7 @@ public final class Shard implements Replica.Machine {
 
     @Override
     public void restore(MachineImage snapshot) {
-        overridden = false;
+        owedPause = null;
         committedState.restore(snapshot);
         if (replica != null) {
             noteArrival(replica, replica.snapshotMadeByUs(), false);
@@ -309,9 +311,9 @@ public final class Shard implements Replica.Machine {
     public void startedLeading(long term) {
         leadingTerm = term;
         boundTheClock();
-        if (overridden) {
+        if (owedPause != null) {
             propose(
-                    RecoveryOrder.afterOverride(committedState.wallUs()),
+                    RecoveryOrder.afterALoss(owedPause, committedState.wallUs()),
                     term,
                     committedState.clock().nowUs());
             return;

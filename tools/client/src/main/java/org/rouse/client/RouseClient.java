@@ -490,9 +490,10 @@ public final class RouseClient {
         callPatiently("PUT", "/v1/replicas/" + replicas, Map.of(), Object.class);
     }
 
-    /** Lets the server, a site's only coordinator, serve the building from its disk with no other witness. */
-    public void vouchFor(String building) {
-        callPatiently("PUT", "/v1/vouched/" + encode(building), Map.of(), Object.class);
+    /** Lets the server, a site's only coordinator, serve the building from its disk with no other witness. True if it is paused. */
+    public boolean vouchFor(String building) {
+        return Boolean.TRUE.equals(callPatiently("PUT", "/v1/vouched/" + encode(building), Map.of(), Map.class)
+                .get("paused"));
     }
 
     /** Lets empty coordinators found a cluster though their file lacks one of the lowest numbers. Others ignore it. */

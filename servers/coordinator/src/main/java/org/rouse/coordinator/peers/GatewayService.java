@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.rouse.coordinator.catalog.Certificates;
 import org.rouse.coordinator.proto.Directory;
+import org.rouse.coordinator.proto.KeptPast;
 import org.rouse.coordinator.proto.Placement;
 import org.rouse.messages.WorkMarks;
 import org.rouse.messages.proto.AskDirectory;
@@ -26,6 +27,7 @@ public final class GatewayService {
     private final Map<String, List<GatewayDirectory.Cell>> cellsByGateway = new HashMap<>();
     private final Map<String, Placement> shards = new HashMap<>();
     private final Testimony testimony;
+    private final DiskPast past;
     private final BooleanSupplier isLatest;
     private final BooleanSupplier isUnvouched;
     private Directory directory = Directory.getDefaultInstance();
@@ -35,12 +37,14 @@ public final class GatewayService {
             Loop loop,
             GuardedTransport transport,
             Testimony testimony,
+            DiskPast past,
             WorkReports work,
             BooleanSupplier isLatest,
             BooleanSupplier isUnvouched) {
         this.isUnvouched = isUnvouched;
         this.isLatest = isLatest;
         this.work = work;
+        this.past = past;
         this.testimony = testimony;
         this.transport = transport;
         transport.listen(GuardedTransport.DIRECTORY, loop, this::asked);
@@ -48,7 +52,7 @@ public final class GatewayService {
 
     public void update(Directory newer) {
         directory = newer;
-        testimony.forgetDepartures();
+        past.follow(newer.getVersion());
         cellsByGateway.clear();
         for (GatewayDirectory.Cell cell : newer.getCellsList()) {
             for (String gateway :
@@ -87,26 +91,24 @@ public final class GatewayService {
     /** Gives the mark to the building's witness that was heard last. Any thread may call it. */
     public void tellAWitness(WorkMark mark) {
         String gateway = lastWitness.get(mark.getBuilding());
-        if (gateway != null) {
-            tell(gateway, List.of(mark));
+        WorkMark told = gateway == null ? null : work.forWitness(gateway, mark);
+        if (gateway != null && told != null) {
+            tell(gateway, List.of(told));
         }
     }
 
     private void compareWork(String gateway, List<WorkMark> seen) {
-        Map<String, WorkMark> kept = new HashMap<>();
-        for (WorkMark mark : seen) {
-            if (isAWitnessOf(gateway, mark.getBuilding())) {
-                kept.put(mark.getBuilding(), mark);
-                testimony.noteWork(gateway, mark);
-            }
+        if (!isAWitness(gateway)) {
+            return;
         }
+        past.hear(gateway, seen);
+        Map<String, WorkMark> kept = new HashMap<>();
+        seen.forEach(mark -> kept.put(mark.getBuilding(), mark));
         List<WorkMark> news = new ArrayList<>();
-        for (WorkMark own : work.own()) {
-            if (isAWitnessOf(gateway, own.getBuilding())) {
-                lastWitness.put(own.getBuilding(), gateway);
-                if (WorkMarks.replaces(own, kept.get(own.getBuilding()))) {
-                    news.add(own);
-                }
+        for (WorkMark own : work.ownFor(gateway)) {
+            lastWitness.put(own.getBuilding(), gateway);
+            if (WorkMarks.replaces(own, kept.get(own.getBuilding()))) {
+                news.add(own);
             }
         }
         if (!news.isEmpty()) {
@@ -121,28 +123,18 @@ public final class GatewayService {
                 GatewayDirectory.newBuilder().addAllWork(marks).build().toByteArray());
     }
 
-    /** A gateway is a witness of its own buildings, and of those that have none, if this node holds one of its own. */
-    private boolean isAWitnessOf(String gateway, String building) {
-        List<String> own = cellsByGateway.getOrDefault(gateway, List.of()).stream()
+    /** A gateway of any building that this node holds can vouch for the whole disk, so it is a witness of all. */
+    private boolean isAWitness(String gateway) {
+        return cellsByGateway.getOrDefault(gateway, List.of()).stream()
                 .flatMap(cell -> cell.getBuildingsList().stream())
-                .toList();
-        return own.contains(building)
-                || (shards.containsKey(building)
-                        && own.stream()
-                                .anyMatch(its -> membersOf(its).getMembersList().contains(transport.self()))
-                        && !hasAGateway(directory, building));
-    }
-
-    static boolean hasAGateway(Directory directory, String building) {
-        return directory.getCellsList().stream()
-                .anyMatch(cell -> cell.getBuildingsList().contains(building));
+                .anyMatch(its -> membersOf(its).getMembersList().contains(transport.self()));
     }
 
     private boolean confirms(GatewayDirectory kept) {
         return kept.getUnvouched() && kept.getVersion() == directory.getVersion() && !isUnvouched.getAsBoolean();
     }
 
-    /** A gateway is believed about its own buildings only. What it had from an unvouched disk is no word for that disk. */
+    /** A gateway is believed about the members of its own buildings only. What it had from an unvouched disk is no word for that disk. */
     private void hear(String gateway, GatewayDirectory kept) {
         if (kept.getCluster() != directory.getCluster()) {
             return;
@@ -155,10 +147,15 @@ public final class GatewayService {
             }
             boolean isOursAlone = shard.getMembersList().equals(List.of(transport.self()));
             if (isOursAlone && !kept.getUnvouched()) {
-                testimony.withdrawDeparture(gateway, shard.getBuilding());
+                past.withdrawDeparture(gateway, shard.getBuilding());
                 testimony.noteAgreement(shard.getBuilding(), isNewer);
             } else if (!isOursAlone && isNewer) {
-                testimony.noteDeparture(gateway, shard);
+                past.noteDeparture(KeptPast.Departure.newBuilder()
+                        .setBuilding(shard.getBuilding())
+                        .setGateway(gateway)
+                        .setComplete(!shard.getMembersList().contains(transport.self()))
+                        .setOwnVersion(directory.getVersion())
+                        .build());
             }
             testimony.noteAGatewayOf(shard.getBuilding());
         }

@@ -303,8 +303,9 @@ public final class NodeHeartbeats {
     /** Gives the catalog's leader the mark at once. It is too small to go in pieces, so any thread may call this. */
     public void report(WorkMark mark) {
         String leader = node.catalogLeader();
-        if (leader != null && !leader.equals(self)) {
-            post.send(leader, Gossip.newBuilder().addOwnWork(mark).build());
+        WorkMark told = leader == null || leader.equals(self) ? null : work.forWitness(leader, mark);
+        if (leader != null && told != null) {
+            post.send(leader, Gossip.newBuilder().addOwnWork(told).build());
         }
     }
 

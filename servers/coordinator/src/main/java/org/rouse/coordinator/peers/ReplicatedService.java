@@ -2,6 +2,7 @@ package org.rouse.coordinator.peers;
 
 import java.util.List;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.Pause;
 import org.rouse.replication.Replica;
 
 /** The state of one member of a group, whose leader answers questions: the catalog, or a shard. */
@@ -43,8 +44,11 @@ public interface ReplicatedService extends Replica.Machine, Service {
         return true;
     }
 
-    /** A number that changes whenever a building begins a new epoch. */
-    default long epochMark() {
+    /** The number of a building's epoch. */
+    default int epoch() {
         return 0;
     }
+
+    /** Called just before a building's member starts leading with a log that has lost its end. The pause must be its first entry. */
+    default void beginAnEpoch(Pause pause) {}
 }

@@ -1,5 +1,6 @@
 package org.rouse.coordinator.peers;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -7,42 +8,47 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
-import org.rouse.coordinator.proto.SeenWork;
 import org.rouse.platform.Loop;
 import org.rouse.replication.disk.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the marks that this node has of other nodes' work. Nothing waits for it, and an older copy only says less. */
+/** A small file of marks. Each copy is a new file with a checksum, and the older ones go once it is synced. */
 final class WorkFile {
     private static final Logger LOG = LoggerFactory.getLogger(WorkFile.class);
-    private static final String PREFIX = "witness-";
-    private static final long WRITE_EVERY_US = 5_000_000;
+    private static final long RETRY_US = 5_000_000;
 
     private final Disk disk;
     private final Loop loop;
-    private final Supplier<SeenWork> contents;
+    private final String prefix;
+    private final long writeEveryUs;
+    private final Supplier<Copy> contents;
     private final List<String> files = new ArrayList<>();
     private long serial;
     private boolean isBusy;
     private boolean hasNews;
 
-    WorkFile(Disk disk, Loop loop, Supplier<SeenWork> contents) {
+    /** The bytes to write, and what to do once they are synced. */
+    record Copy(ByteString body, Runnable synced) {}
+
+    WorkFile(Disk disk, Loop loop, String prefix, long writeEveryUs, Supplier<Copy> contents) {
+        this.prefix = prefix;
+        this.writeEveryUs = writeEveryUs;
         this.disk = disk;
         this.loop = loop;
         this.contents = contents;
     }
 
-    /** The newest whole copy. It blocks. */
-    SeenWork load() throws IOException {
-        SeenWork newest = SeenWork.getDefaultInstance();
+    /** The newest whole copy, or no bytes. It blocks. */
+    ByteString load() throws IOException {
+        ByteString newest = ByteString.EMPTY;
         for (String file : disk.list().stream().sorted().toList()) {
-            if (file.matches(PREFIX + "[0-9]{12}")) {
+            if (file.matches(prefix + "[0-9]{12}")) {
                 files.add(file);
-                serial = Long.parseLong(file.substring(PREFIX.length()));
+                serial = Long.parseLong(file.substring(prefix.length()));
                 ByteBuffer bytes = ByteBuffer.wrap(disk.secure(file));
-                if (bytes.remaining() > Integer.BYTES && bytes.getInt() == checksum(bytes.slice())) {
-                    newest = SeenWork.parseFrom(bytes);
+                if (bytes.remaining() >= Integer.BYTES && bytes.getInt() == checksum(bytes.slice())) {
+                    newest = ByteString.copyFrom(bytes);
                 } else {
                     LOG.warn("{} is torn or damaged, and is passed over", file);
                 }
@@ -62,8 +68,9 @@ final class WorkFile {
         isBusy = hasNews;
         hasNews = false;
         if (isBusy) {
-            String file = String.format(Locale.ROOT, "%s%012d", PREFIX, ++serial);
-            byte[] body = contents.get().toByteArray();
+            String file = String.format(Locale.ROOT, "%s%012d", prefix, ++serial);
+            Copy copy = contents.get();
+            byte[] body = copy.body().toByteArray();
             ByteBuffer header = ByteBuffer.allocate(Integer.BYTES)
                     .putInt(checksum(ByteBuffer.wrap(body)))
                     .flip();
@@ -71,18 +78,19 @@ final class WorkFile {
                     Disk.Lane.BULK,
                     file,
                     List.of(header, ByteBuffer.wrap(body)),
-                    failure -> loop.execute(() -> written(file, failure == null)));
+                    failure -> loop.execute(() -> written(file, copy, failure == null)));
         }
     }
 
-    private void written(String file, boolean isWhole) {
+    private void written(String file, Copy copy, boolean isWhole) {
         if (isWhole) {
             files.forEach(old -> disk.delete(Disk.Lane.BULK, old, ignored -> {}));
             files.clear();
+            copy.synced().run();
         }
         files.add(file);
         hasNews |= !isWhole;
-        loop.after(WRITE_EVERY_US, this::writeNews);
+        loop.after(isWhole ? writeEveryUs : RETRY_US, this::writeNews);
     }
 
     private static int checksum(ByteBuffer bytes) {

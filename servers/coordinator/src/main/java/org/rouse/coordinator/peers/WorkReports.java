@@ -1,12 +1,12 @@
 package org.rouse.coordinator.peers;
 
 import java.io.IOException;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.proto.Gossip;
 import org.rouse.coordinator.proto.SeenWork;
 import org.rouse.messages.WorkMarks;
@@ -16,22 +16,30 @@ import org.rouse.replication.disk.Disk;
 
 /** The marks that pass between coordinators: how far this node's lone buildings have come, and how far it has seen other nodes' come. */
 public final class WorkReports {
+    private static final String PREFIX = "witness-";
+    /** Nothing waits for the file, and an older copy only says less. */
+    private static final long WRITE_EVERY_US = 5_000_000;
+
     private final Map<String, WorkMark> own = new ConcurrentSkipListMap<>();
     /** By node, and then by building. Only on the heartbeats' loop. */
     private final Map<String, Map<String, WorkMark>> seen = new TreeMap<>();
 
-    private final BiConsumer<String, WorkMark> onWord;
+    private final DiskPast past;
     private final WorkFile file;
 
-    /** {@code onWord} is given a coordinator, and what that has seen of this node's work. */
-    public WorkReports(Disk disk, Loop loop, BiConsumer<String, WorkMark> onWord) {
-        this.onWord = onWord;
-        file = new WorkFile(disk, loop, this::allSeen);
+    public WorkReports(Disk disk, Loop loop, DiskPast past) {
+        this.past = past;
+        file = new WorkFile(
+                disk,
+                loop,
+                PREFIX,
+                WRITE_EVERY_US,
+                () -> new WorkFile.Copy(allSeen().toByteString(), () -> {}));
     }
 
     /** Before the first heartbeat. It blocks. */
     public void load() throws IOException {
-        for (SeenWork.OfNode node : file.load().getNodesList()) {
+        for (SeenWork.OfNode node : SeenWork.parseFrom(file.load()).getNodesList()) {
             node.getMarksList().forEach(mark -> seenOf(node.getNode()).put(mark.getBuilding(), mark));
         }
     }
@@ -46,9 +54,18 @@ public final class WorkReports {
         own.remove(building);
     }
 
-    /** Any thread may ask. */
-    Collection<WorkMark> own() {
-        return own.values();
+    /** The latest marks that this witness may be given. Any thread may ask. */
+    List<WorkMark> ownFor(String witness) {
+        return own.values().stream()
+                .map(mark -> forWitness(witness, mark))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Null unless this witness may be given it. Any thread may ask. */
+    @Nullable
+    WorkMark forWitness(String witness, WorkMark mark) {
+        return past.forWitness(witness, mark);
     }
 
     /** Whatever tells a node that its line is up also tells it what has been seen of its work. */
@@ -57,16 +74,18 @@ public final class WorkReports {
         return own.isEmpty() && theirs.isEmpty()
                 ? gossip
                 : gossip.toBuilder()
-                        .addAllOwnWork(List.copyOf(own.values()))
+                        .addAllOwnWork(ownFor(peer))
                         .addAllSeenWork(theirs.values())
                         .build();
     }
 
     void hear(String peer, Gossip gossip, long cluster) {
-        for (WorkMark mark : gossip.getSeenWorkList()) {
-            if (mark.getCluster() == cluster) {
-                onWord.accept(peer, mark);
-            }
+        if (gossip.hasHeartbeat() || gossip.hasNews() || gossip.getSeenWorkCount() > 0) {
+            past.hear(
+                    peer,
+                    gossip.getSeenWorkList().stream()
+                            .filter(mark -> mark.getCluster() == cluster)
+                            .toList());
         }
         for (WorkMark mark : gossip.getOwnWorkList()) {
             if (mark.getCluster() == cluster

@@ -33,14 +33,15 @@ class GatewayServiceTest {
                 receivers.add(receiver);
             }
         };
+        VirtualClock clock = new VirtualClock(0);
+        SimulatedDisk disk = new SimulatedDisk(clock, new SplittableRandom(1));
+        DiskPast past = new DiskPast(disk, clock, building -> {});
         var unused = new GatewayService(
-                new VirtualClock(0),
+                clock,
                 new GuardedTransport(transport, node -> false),
-                new Testimony("coordinator-1", building -> {}),
-                new WorkReports(
-                        new SimulatedDisk(new VirtualClock(0), new SplittableRandom(1)),
-                        new VirtualClock(0),
-                        (peer, mark) -> {}),
+                new Testimony(),
+                past,
+                new WorkReports(disk, clock, past),
                 () -> {
                     throw new AssertionError("the rest of the node does not exist yet");
                 },

@@ -39,7 +39,9 @@ public final class RepeatedOrders {
             case ACKNOWLEDGE, SHELVE ->
                 answer.getStatusBuilder().setBuilding(state.plan().source().getBuilding());
             case SERVICE -> answer.getExplanationBuilder();
-            case VOUCHED -> {}
+            case VOUCHED -> {
+                return RecoveryOrder.done(state);
+            }
             case MEND -> {
                 return recovery(request.getMend(), verbs, state);
             }

@@ -67,7 +67,7 @@ final class AttemptFacts {
         for (Op op : ops) {
             if (op.getToOtherSite() && !decided.hasParcel()) {
                 Parcel.Builder parcel =
-                        decided.getParcelBuilder().setNumber(context.uniqueId()).setUrgency(work.urgency());
+                        ParcelSender.number(decided.getParcelBuilder(), context).setUrgency(work.urgency());
                 work.owner().cascade().ifPresent(parcel::setCascade);
             }
         }

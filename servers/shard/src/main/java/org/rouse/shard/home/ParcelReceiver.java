@@ -69,12 +69,15 @@ public final class ParcelReceiver {
         Iterator<Parcel> rest = requireNonNull(unpacking.get(sender)).rest;
         while (rest.hasNext()) {
             Parcel parcel = rest.next();
-            if (parcel.getNumber() <= context.state().parcels().receivedFrom(sender)) {
+            if (context.state().parcels().hasReceived(sender, parcel)) {
                 continue;
             }
             Decided cause = Decided.newBuilder()
                     .setDecision(Decision.newBuilder().setFollows(parcel.getStage()))
-                    .setReceipt(Receipt.newBuilder().setBuilding(sender).setNumber(parcel.getNumber()))
+                    .setReceipt(Receipt.newBuilder()
+                            .setBuilding(sender)
+                            .setNumber(parcel.getNumber())
+                            .setOrigin(ParcelSender.logsOrigins(context) ? parcel.getOrigin() : 0))
                     .build();
             if (parcel.getOpsList().stream().anyMatch(op -> mayYetCome(op.getBag(), sender)) || isSetAside(parcel)) {
                 break;
@@ -172,9 +175,10 @@ public final class ParcelReceiver {
     private void finish(String sender, boolean isFull) {
         PeerMessage.Builder receipt = PeerMessage.newBuilder().setReceipt(0).setIsFull(isFull);
         for (Parcel parcel : requireNonNull(unpacking.remove(sender)).shipment.getParcelsList()) {
-            if (parcel.getNumber() <= context.state().parcels().receivedFrom(sender)) {
-                receipt.setReceipt(parcel.getNumber());
+            if (!context.state().parcels().hasReceived(sender, parcel)) {
+                break;
             }
+            receipt.setReceipt(parcel.getNumber());
         }
         context.log().afterCommit(() -> home.peers.send(sender, receipt));
     }

@@ -20,6 +20,7 @@ import org.rouse.shard.state.Parcels;
 
 /** Takes this shard's {@link Parcels} to their buildings, one shipment to each at a time, until it has their receipts. */
 public final class ParcelSender {
+    private static final int ORIGINS_VERSION = 7;
     private static final int MOST_PARCELS = 500;
     private static final int MOST_BYTES = 64 << 10;
     private static final long REPEAT_AFTER_US = 1_000_000;
@@ -42,6 +43,14 @@ public final class ParcelSender {
         this.context = context;
         this.peers = peers;
         this.deliveries = deliveries;
+    }
+
+    static Parcel.Builder number(Parcel.Builder parcel, LeaderContext context) {
+        return parcel.setNumber(context.uniqueId()).setOrigin(logsOrigins(context) ? context.origin() : 0);
+    }
+
+    static boolean logsOrigins(LeaderContext context) {
+        return context.log().latestVersion() >= ORIGINS_VERSION;
     }
 
     /** Since when a receipt has been awaited, by building. */
@@ -123,8 +132,7 @@ public final class ParcelSender {
         if (parcels().holds(stage)) {
             context.log()
                     .record(Fact.newBuilder()
-                            .setParcelsReleased(
-                                    Parcel.newBuilder().setStage(stage).setNumber(context.uniqueId())));
+                            .setParcelsReleased(number(Parcel.newBuilder().setStage(stage), context)));
         }
     }
 

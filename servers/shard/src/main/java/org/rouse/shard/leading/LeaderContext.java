@@ -25,6 +25,7 @@ public final class LeaderContext {
     private final String building;
     private final long term;
     private final long logTerm;
+    private final long origin;
     private final Loop loop;
     private final long steadyOffsetUs;
     private final ShardState state;
@@ -63,6 +64,7 @@ public final class LeaderContext {
             Consumer<TxnId> onStages) {
         this.building = building;
         this.logTerm = term;
+        origin = loop.wallUs() ^ Long.reverse(term + state.epoch().termOffset());
         this.term = term + state.epoch().termOffset();
         haltedWallUs = loop.wallUs();
         Pause pause = state.epoch().pause();
@@ -239,6 +241,11 @@ public final class LeaderContext {
 
     public Wakeups wakeups() {
         return wakeups;
+    }
+
+    /** Tells this leader from one that had its term, and so its ids, on another copy of the log. */
+    public long origin() {
+        return origin;
     }
 
     /** A positive number that no leader of this shard has given out before. */

@@ -33,6 +33,8 @@ public record RecoveryOrder(
         boolean doubtsTheLog) {
     public static final String RESTORE = "restore";
     private static final String FORCED = "recovery was forced";
+    public static final Pause FORCED_PAUSE =
+            Pause.newBuilder().setBy("an operator").setWhy(FORCED).build();
 
     public RecoveryOrder(Mend order, long orderId, Consumer<ShardReply> reply) {
         this(order, orderId, reply, false, 0, false);
@@ -42,9 +44,8 @@ public record RecoveryOrder(
         return order.hasPause() || order.hasLoad() || order.hasResume();
     }
 
-    /** The pause that follows a forced recovery, whose last entry has this time. */
-    public static RecoveryOrder afterOverride(long lastKeptUs) {
-        Pause.Builder pause = Pause.newBuilder().setBy("an operator").setWhy(FORCED);
+    /** The pause of a log that has lost its end, and whose last entry has this time. */
+    public static RecoveryOrder afterALoss(Pause pause, long lastKeptUs) {
         return new RecoveryOrder(Mend.newBuilder().setPause(pause).build(), 0, unheard -> {}, false, lastKeptUs, true);
     }
 

@@ -33,8 +33,8 @@ import org.rouse.shard.proto.Decided;
  * held, after then --the stages before it are applied--> queued, with a number --its building's receipt--> forgotten
  * </pre>
  *
- * <p>Numbers rise along each queue, over all leaders and epochs, and a queue is always sent from its head. So one number for each
- * sender tells a shard which parcels are new. It moves on in the fact that carries a parcel out, so each is carried out once.
+ * <p>Numbers rise along each queue, over all leaders and epochs, and a queue is always sent from its head. So a
+ * {@link ParcelReceipts receipt} tells a shard which parcels are new. It moves on in the fact that carries a parcel out, so each is carried out once.
  */
 public final class Parcels {
     private static final int HEAP_BYTES_EACH = 512;
@@ -42,7 +42,7 @@ public final class Parcels {
 
     private final Map<Stage, List<Parcel>> held = new LinkedHashMap<>();
     private final Map<String, Map<Stage, Parcel>> queues = new TreeMap<>();
-    private final Map<String, Receipt> receipts = new TreeMap<>();
+    private final ParcelReceipts receipts = new ParcelReceipts();
     private final Map<String, Long> safetyNumbers = new TreeMap<>();
     private long heapBytes;
 
@@ -104,16 +104,16 @@ public final class Parcels {
         return StagedParts.NO_STAGE;
     }
 
-    /** The number of the last parcel from that building that has been carried out here, or zero. */
-    public long receivedFrom(String building) {
-        return receipts.getOrDefault(building, Receipt.getDefaultInstance()).getNumber();
+    /** Whether this parcel from that building has been carried out here. */
+    public boolean hasReceived(String building, Parcel parcel) {
+        return receipts.covers(building, parcel);
     }
 
     void decided(Decided decided) {
         Decision decision = decided.getDecision();
         boolean committed = decision.getOutcome() == Outcome.COMMITTED;
         if (decided.hasReceipt() && (committed || decision.getReason() == Reason.SUPERSEDED)) {
-            receipts.put(decided.getReceipt().getBuilding(), decided.getReceipt());
+            receipts.add(decided.getReceipt());
         }
         if (committed && decided.hasParcel()) {
             Map<List<?>, Parcel.Builder> packed = new LinkedHashMap<>();
@@ -131,10 +131,13 @@ public final class Parcels {
         }
     }
 
-    void release(Stage stage, long number) {
-        for (Parcel parcel : Objects.requireNonNullElse(held.remove(stage), List.<Parcel>of())) {
+    void release(Parcel numbered) {
+        for (Parcel parcel : Objects.requireNonNullElse(held.remove(numbered.getStage()), List.<Parcel>of())) {
             heapBytes -= weight(parcel);
-            add(parcel.toBuilder().setNumber(number).build());
+            add(parcel.toBuilder()
+                    .setNumber(numbered.getNumber())
+                    .setOrigin(numbered.getOrigin())
+                    .build());
         }
     }
 
@@ -191,12 +194,11 @@ public final class Parcels {
     }
 
     Collection<Receipt> receipts() {
-        return receipts.values();
+        return receipts.all();
     }
 
     void setReceipts(List<Receipt> all) {
-        receipts.clear();
-        all.forEach(receipt -> receipts.put(receipt.getBuilding(), receipt));
+        receipts.setAll(all);
     }
 
     private static String buildingOf(Parcel parcel) {

@@ -145,10 +145,7 @@ public final class ShardState {
                         this, fact.getApplied().getDevice(), fact.getApplied().getNumber());
             case STAGE_STARTED -> StageTimings.start(this, fact.getStageStarted());
             case TIMED -> unapplied.note(fact.getTimed());
-            case PARCELS_RELEASED ->
-                parcels.release(
-                        fact.getParcelsReleased().getStage(),
-                        fact.getParcelsReleased().getNumber());
+            case PARCELS_RELEASED -> parcels.release(fact.getParcelsReleased());
             case PARCELS_DELIVERED -> parcels.delivered(fact.getParcelsDelivered(), staged::heardOf);
             case SETTLED -> TransactionFacts.settle(this, fact.getSettled());
             case SERVICE_MARKED -> {

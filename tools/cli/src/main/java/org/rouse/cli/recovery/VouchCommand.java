@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
         description =
                 "Let a site's only coordinator serve a building though neither its line nor a gateway can vouch for its disk, or one has seen later commits.",
         footer =
-                "%nIf the disk is a copy from before the building was moved away, what it commits is lost when the line returns.%nIf it lacks later commits, those are lost: start a new epoch with pause, and check the bags.")
+                "%nIf the disk is a copy from before the building was moved away, what it commits is lost when the line returns.%nIf a witness has seen later commits, those are lost, and the building is paused in a new epoch: check the bags, and resume it.")
 @SuppressWarnings("NullAway.Init")
 public final class VouchCommand implements Callable<Integer> {
     @Parameters(paramLabel = "BUILDING")
@@ -33,9 +33,14 @@ public final class VouchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        why.client(cluster).vouchFor(building);
+        boolean isPaused = why.client(cluster).vouchFor(building);
         output.result(
-                Map.of("name", building), () -> building + " is served, and the audit has your word for its disk.");
+                Map.of("name", building, "paused", isPaused),
+                () -> isPaused
+                        ? "The audit has your word for the disk. " + building
+                                + " is paused, so no rule runs there, not even a safety rule."
+                                + " Check its bags, and then run: rouse resume " + building
+                        : building + " is served, and the audit has your word for its disk.");
         return Exit.FINE;
     }
 }
