@@ -22,10 +22,9 @@ public final class Judge {
             ServiceClause::objection,
             LatchClause::objection,
             HoldClause::objection,
-            RoomClause::forSafety,
             InterlockClause::objection,
             StageClause::kept,
-            RoomClause::forStages);
+            RoomClause::objection);
 
     /** One reason to stop a command. It is given the effects on devices that are not {@linkplain BuildingOutputs#isFree free}, and no others. */
     private interface Clause {
@@ -81,6 +80,7 @@ public final class Judge {
                     && outputs.state().plan().devices().containsKey(effect.bag())
                     && (effect instanceof Effect.Hold
                             || effect instanceof Effect.Later
+                            || DeviceRoom.mayTakeRoom(effect)
                             || !outputs.isFree(effect.bag()))) {
                 devices = devices.isEmpty() ? new HashSet<>() : devices;
                 devices.add(effect.bag());

@@ -2,7 +2,9 @@ package org.rouse.shard.state;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.EntryData;
 import org.rouse.messages.proto.Op;
@@ -63,7 +65,15 @@ public final class PriorityLayers {
     public PriorityLayers perhapsAfter(List<Op> ops) {
         PriorityLayers array = new PriorityLayers();
         array.layers.addAll(layers);
+        // Thousands of firings may owe one command, and only the last of them can add anything.
+        Map<List<?>, Op> distinct = new LinkedHashMap<>();
         for (Op op : ops) {
+            List<?> command = List.of(
+                    op.getVerb(), op.getPriority(), op.getOwner(), op.getEntry().getTuple(), op.getLastsMs());
+            distinct.remove(command);
+            distinct.put(command, op);
+        }
+        for (Op op : distinct.values()) {
             boolean coversInItsTurn = op.getVerb() == Verb.HOLD && op.getLastsMs() == 0;
             array.layers.replaceAll(
                     layer -> !coversInItsTurn && ends(op, layer.op) ? new Layer(layer.op, false) : layer);
