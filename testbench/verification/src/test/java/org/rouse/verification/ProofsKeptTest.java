@@ -33,9 +33,9 @@ class ProofsKeptTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"80, true", "0, false"})
-    void noStageRunsAfterAnotherValueForItsFan(int speed, boolean isLegal) {
-        plant.client(2_000, NORMAL, "put a/fan ('v', " + speed + ")");
+    @CsvSource({"put, 80, true", "put, 0, false", "hold, 80, true", "hold, 0, false"})
+    void noStageRunsAfterAnotherValueForItsFan(String verb, int speed, boolean isLegal) {
+        plant.client(2_000, NORMAL, verb + " a/fan ('v', " + speed + ")");
         plant.carriesOut(5_000, origin, 1, "a/s", "a/damper");
 
         plant.judge(isLegal, Check.PROOFS, "overtaken");

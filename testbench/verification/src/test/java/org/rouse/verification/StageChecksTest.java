@@ -124,7 +124,7 @@ class StageChecksTest {
         plant.aborts(28_100, null, new Attempt.Stage(origin.txn(), 1), "superseded", "a/fan");
         String text = "its part of " + origin.txn() + " was superseded";
         plant.story.line(new RecordLine.Acknowledged(Story.us(79_000), "a", 1, "dropped", "a/fan", text, 1));
-        plant.carriesOut(restMs, origin, 1, "a/damper");
+        plant.carriesOut(restMs, origin, 1, "a/damper", last == 80 ? "a/fan" : "");
 
         plant.judge(isLegal, Check.THEN_ORDER, words);
     }
@@ -138,7 +138,7 @@ class StageChecksTest {
         plant.aborts(atMs + 100, null, new Attempt.Stage(origin.txn(), 1), "superseded", output);
         String text = "its part of " + origin.txn() + " was superseded";
         plant.story.line(new RecordLine.Acknowledged(Story.us(acknowledgedMs), "a", 1, "dropped", output, text, 1));
-        plant.carriesOut(restMs, origin, 1, rest);
+        plant.carriesOut(restMs, origin, 1, rest, value == 80 ? output : "");
         return plant;
     }
 }

@@ -56,11 +56,12 @@ final class PlayedHolds {
         endsOnlyMarked = delivers && output.marksEndedHolds();
         boolean seesStages = !kind.isFollowUp() || commands.isSafety();
         for (Output.Owed each : delivers ? List.<Output.Owed>of() : output.owed()) {
-            seesStages &= !kind.isFollowUp() || each.part().getUrgency() != Urgency.SAFETY;
+            seesStages &= !each.part().getStage().equals(commands.follows());
             if (LeftOut.is(each.part())) {
                 leftOut.add(each.op());
             }
-            if (seesStages || LeftOut.is(each.part())) {
+            if (LeftOut.is(each.part())
+                    || (seesStages && (!kind.isFollowUp() || each.part().getUrgency() != Urgency.SAFETY))) {
                 owed.add(each.op());
             }
         }

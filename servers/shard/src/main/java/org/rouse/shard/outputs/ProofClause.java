@@ -40,7 +40,7 @@ public final class ProofClause {
                 if (claim.isPrepared()
                         && Lists.any(
                                 claim.effects(),
-                                effect -> ProofWaits.counters(Ops.op(effect, 0, claim.urgency()), part))) {
+                                effect -> ProofWaits.mayOvertake(Ops.op(effect, 0, claim.urgency()), part))) {
                     return new Judgment.Wait(
                             Judgment.Plain.SPENT_STAGE, part.getBag(), "another command to it is being decided");
                 }

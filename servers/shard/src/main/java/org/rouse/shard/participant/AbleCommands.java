@@ -4,40 +4,47 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Reason;
 import org.rouse.rules.AbleLines;
 import org.rouse.rules.Fitness;
 import org.rouse.rules.matching.Effect;
+import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.ShardState;
+import org.rouse.shard.state.StagedParts;
 
 /** Leaves a device out of a branch if it is absent and all its lines say {@code if able}. Its commands are claimed, but it is not asked. */
 final class AbleCommands {
     private AbleCommands() {}
 
     /** The step's effects, with those on such devices left out. A device that an earlier step has claimed stays in or out. */
-    static List<Effect> leaveOut(ShardState state, Branch branch, List<Effect> asked) {
-        List<Effect> step = state.serviceMarks().isEmpty() || !takesAnOperatorsWord(branch)
-                ? asked
-                : asked.stream()
-                        .map(effect -> isWaived(state, effect) ? able(effect) : effect)
-                        .toList();
-        if (!Lists.any(step, Effect::ifAble)) {
-            return step;
+    static List<Effect> leaveOut(LeaderContext context, Branch branch, List<Effect> asked) {
+        ShardState state = context.state();
+        boolean takesAWord = !state.serviceMarks().isEmpty() && takesAnOperatorsWord(branch);
+        Predicate<Effect> isAble = effect -> effect.ifAble() || (takesAWord && isWaived(state, effect));
+        if (!Lists.any(asked, isAble)) {
+            return asked;
         }
         Set<String> needed = new HashSet<>();
-        step.stream().filter(effect -> !effect.ifAble()).forEach(effect -> needed.add(effect.bag()));
-        List<Effect> sorted = new ArrayList<>(step);
-        sorted.replaceAll(effect -> {
+        asked.stream().filter(isAble.negate()).forEach(effect -> needed.add(effect.bag()));
+        List<Effect> step = new ArrayList<>(asked);
+        step.replaceAll(effect -> {
             BagClaim claim = branch.claims.get(effect.bag());
             Fitness absence = claim != null ? claim.leftOut : LeftOut.absence(state, effect.bag());
-            return absence == null || needed.contains(effect.bag()) ? effect : Effect.Later.leftOut(effect, absence);
+            if (absence == null || needed.contains(effect.bag())) {
+                return effect;
+            }
+            // A later stage keeps its own words, since the operator's may have ended by its turn.
+            boolean keepsItsWords =
+                    effect instanceof Effect.Later && context.clusterVersion() >= StagedParts.JUDGED_IN_TURN_VERSION;
+            return Effect.Later.leftOut(effect.ifAble() || keepsItsWords ? effect : able(effect), absence);
         });
-        return sorted;
+        return step;
     }
 
     /** A loop cannot say {@code if able}, and what has been left out once needs its device. */

@@ -91,6 +91,11 @@ public final class Ops {
         return op.getEntry().getTuple().getFields(0).getText();
     }
 
+    /** A device that was not asked has given its ops no number. */
+    public static boolean isOnADevice(Op op) {
+        return op.getNumber() > 0 || op.getIfAble() || !op.getLeftOut().isEmpty();
+    }
+
     public static boolean writes(Op op) {
         return op.getVerb() != Verb.RD && op.getVerb() != Verb.NONE;
     }

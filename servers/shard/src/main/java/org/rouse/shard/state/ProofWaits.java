@@ -1,6 +1,7 @@
 package org.rouse.shard.state;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Op;
@@ -8,6 +9,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.messages.proto.Verb;
 import org.rouse.rules.AbleLines;
 import org.rouse.rules.Proofs;
 import org.rouse.shard.proto.Decided;
@@ -58,28 +60,43 @@ public final class ProofWaits {
                 .orElse(null);
     }
 
-    /** Whether the write would end the wait that watches this part's commands. */
-    public static boolean counters(Op write, StagedPart part) {
+    /** Whether the write could end the wait that watches this part's commands. */
+    public static boolean mayOvertake(Op write, StagedPart part) {
+        return givesAnother(write, part, own -> Ops.point(write).equals(Ops.point(own)));
+    }
+
+    private static boolean givesAnother(Op write, StagedPart part, Predicate<Op> ends) {
         return Ops.writes(write)
                 && !Proofs.isWayOut(write.getStage())
                 && Lists.any(
                         part.getWatchedList(),
-                        own -> Ops.replaces(write, own)
+                        own -> ends.test(own)
                                 && !write.getEntry()
                                         .getTuple()
                                         .equals(own.getEntry().getTuple()));
     }
 
-    /** A commit has this op. A follow-up's was seen at its own commit, unless it is of a way out. */
+    /**
+     * A commit has this op, which may take the place of a watched one. A follow-up's was seen at its own commit, unless it is of a way out.
+     * {@link WatchedOutputs} has the commands that only cover one.
+     */
     static void commanded(ShardState state, Op op, TxnId by, @Nullable Stage follows, Urgency urgency) {
-        for (StagedPart part : state.staged.on(op.getBag())) {
-            if (part.getWatchedCount() > 0
-                    && counters(op, part)
+        boolean endsHolds = state.factVersion >= StagedParts.JUDGED_IN_TURN_VERSION
+                && urgency == Urgency.SAFETY
+                && op.getVerb() == Verb.PUT;
+        Predicate<Op> ends = own -> Ops.replaces(op, own)
+                || (endsHolds
+                        && own.getVerb() == Verb.HOLD
+                        && own.getPriority() != Urgency.SAFETY
+                        && Ops.point(op).equals(Ops.point(own)));
+        for (StagedPart part :
+                state.plan.devices().containsKey(op.getBag()) ? state.staged.on(op.getBag()) : List.<StagedPart>of()) {
+            if (!part.hasOvertakenBy()
+                    && givesAnother(op, part, ends)
                     && (follows == null
                             || (Proofs.isWayOut(follows.getNumber())
                                     && (urgency == Urgency.SAFETY || part.getUrgency() != Urgency.SAFETY)))) {
-                state.staged.change(
-                        part, part.toBuilder().setOvertakenBy(part.hasOvertakenBy() ? part.getOvertakenBy() : by));
+                state.staged.change(part, part.toBuilder().setOvertakenBy(by));
             }
         }
     }

@@ -40,6 +40,9 @@ import org.rouse.shard.state.PartIndex.Slot;
 public final class StagedParts {
     public static final int NO_STAGE = Integer.MAX_VALUE;
 
+    /** From this cluster version on, a waiting stage is judged by what holds in its turn, and not by what held before. */
+    public static final int JUDGED_IN_TURN_VERSION = 7;
+
     private final ShardState state;
     private final PartIndex index = new PartIndex();
     private final Set<TxnId> changed = new LinkedHashSet<>();
@@ -169,7 +172,7 @@ public final class StagedParts {
         return !txn.getHome().equals(state.plan.source().getBuilding())
                 || ops.stream()
                         .anyMatch(other -> other.getStage() == op.getStage()
-                                && (other.getNumber() > 0 || other.getIfAble())
+                                && Ops.isOnADevice(other)
                                 && !(other.getBag().equals(op.getBag()) && Ops.replaces(other, op)));
     }
 
@@ -238,7 +241,8 @@ public final class StagedParts {
                 state.plan.role(op.getBag(), Protos.tuple(op.getEntry().getTuple())) == PointSpec.Role.ACTUATOR;
         for (Slot slot : commands ? slotsBefore(follows, op.getBag()) : List.<Slot>of()) {
             StagedPart part = slot.part();
-            Predicate<Op> ended = waiting -> LeftOut.supersedes(op, waiting, part);
+            Predicate<Op> ended =
+                    waiting -> LeftOut.supersedes(op, waiting, part) && !isRepeated(waiting, part, op, ops);
             if (Lists.any(part.getOpsList(), ended)) {
                 replace(
                         slot,
@@ -260,6 +264,18 @@ public final class StagedParts {
         }
     }
 
+    /** Whether the write's commit ends with the very command that waits. That stays, since a hold may yet have to stop its stage. */
+    private boolean isRepeated(Op waiting, StagedPart part, Op write, List<Op> ops) {
+        return state.factVersion >= JUDGED_IN_TURN_VERSION
+                && !LeftOut.is(part)
+                && isSame(lastWord(write, ops), waiting);
+    }
+
+    private boolean isSame(Op one, Op other) {
+        return one.getEntry().getTuple().equals(other.getEntry().getTuple())
+                && (state.factVersion < JUDGED_IN_TURN_VERSION || one.getLastsMs() == other.getLastsMs());
+    }
+
     /** The last of a commit's writes to this one's place, leaving its later stages aside. */
     private static Op lastWord(Op write, List<Op> ops) {
         return ops.stream()
@@ -269,12 +285,11 @@ public final class StagedParts {
     }
 
     /** Whether the write leaves its place otherwise than the part would have. */
-    private static boolean counters(Op write, StagedPart part) {
+    private boolean counters(Op write, StagedPart part) {
         return part.getOpsList().stream()
                 .filter(waiting -> Ops.replaces(write, waiting))
                 .reduce((earlier, later) -> later)
-                .filter(last ->
-                        !last.getEntry().getTuple().equals(write.getEntry().getTuple()))
+                .filter(last -> !isSame(last, write))
                 .isPresent();
     }
 
@@ -341,9 +356,13 @@ public final class StagedParts {
         }
     }
 
-    /** Whether later stages go on without a part that has nothing more to send. */
+    /** Whether later stages go on without a part that has nothing more to send. An operator's word counts only while it stands. */
     private boolean isPassed(StagedPart part) {
-        return part.getIsPassed()
+        boolean isJudgedAnew = state.factVersion >= JUDGED_IN_TURN_VERSION;
+        if (isJudgedAnew && part.getAwaitsProof()) {
+            return false;
+        }
+        return (part.getIsPassed() && (part.getIfAble() || !isJudgedAnew))
                 || ((part.getIfAble() || state.serviceMarks.leavesOut(part.getBag()))
                         && LeftOut.absence(state, part.getBag()) != null);
     }

@@ -24,7 +24,7 @@ final class StrandedStages {
     /** Gives up what the new version of the site has no place for. */
     static void followPlan(ShardState state) {
         Predicate<Op> impossible = op -> isHomeless(state.plan, op)
-                || (state.factVersion >= 3 && (op.getNumber() > 0 || op.getIfAble()) && isRefused(state.plan, op));
+                || (state.factVersion >= 3 && Ops.isOnADevice(op) && isRefused(state.plan, op));
         for (StagedPart part : state.staged.all()) {
             if (Lists.any(part.getOpsList(), impossible)) {
                 state.staged.change(
@@ -102,7 +102,7 @@ final class StrandedStages {
 
     private static boolean isHomeless(Plan plan, Op op) {
         PointSpec.Role role = plan.role(op.getBag(), Protos.tuple(op.getEntry().getTuple()));
-        return (op.getNumber() == 0 && !op.getIfAble())
+        return !Ops.isOnADevice(op)
                 ? !plan.stores().contains(op.getBag())
                 : role != PointSpec.Role.ACTUATOR && (role != PointSpec.Role.SLOT || op.getVerb() != Verb.PUT);
     }

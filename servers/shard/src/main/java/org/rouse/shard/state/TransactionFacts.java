@@ -74,6 +74,7 @@ final class TransactionFacts {
             boolean supersedes =
                     state.factVersion < 3 || !decided.getDecision().getRule().equals(Owners.TIME_IS_UP);
             dateChanges(state, decided.getSteadyUs());
+            WatchedOutputs watched = new WatchedOutputs(state, supersedes ? ops : List.of(), decided.getSteadyUs());
             Latches.note(
                     state,
                     ops,
@@ -95,6 +96,7 @@ final class TransactionFacts {
                     decided.getUrgency(),
                     decided.getDecision().getRule(),
                     decided.getSteadyUs());
+            watched.overtake(txn, follows);
             if (Lists.any(ops, op -> AbleLines.writtenStage(op.getStage()) > 0)) {
                 state.staged.promise(
                         txn,
@@ -157,6 +159,7 @@ final class TransactionFacts {
             }
             WithheldCommands withheld = new WithheldCommands(state, prepared, resolved.getWithheldList());
             List<Op> ops = withheld.rest();
+            WatchedOutputs watched = new WatchedOutputs(state, ops, resolved.getSteadyUs());
             Latches.note(
                     state,
                     ops,
@@ -192,6 +195,7 @@ final class TransactionFacts {
                     prepared.getUrgency(),
                     prepared.getSafetyRule(),
                     resolved.getSteadyUs());
+            watched.overtake(prepared.getTxn(), prepared.hasFollows() ? prepared.getFollows() : null);
             if (prepared.getStaged() || (resolved.getWithheldCount() > 0 && !prepared.hasFollows())) {
                 state.staged.promise(
                         prepared.getTxn(),

@@ -2,10 +2,12 @@ package org.rouse.verification.checks;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.Attempt;
 import org.rouse.record.RecordedOp;
@@ -86,7 +88,7 @@ final class ProofsKept {
                 > withinUs(commit, passed.stage()) + history.slackUs()) {
             findings.add("a stage ran after the time for its proof", commit.attempt(), passed.attempt());
         }
-        Commit overtaker = overtaker(commit);
+        Commit overtaker = overtaker(commit, passed.stage(), last, true);
         if (overtaker != null && history.surelyBefore(overtaker, passed)) {
             findings.add(
                     "a stage ran after its wait was overtaken",
@@ -97,8 +99,8 @@ final class ProofsKept {
     }
 
     private void judgeFailure(Commit commit, int stage, Commit last, @Nullable Attempt failure) {
-        Commit overtaker = overtaker(commit);
-        long overtakenUs = overtaker == null ? Spans.FOREVER_US : overtaker.decidedUs();
+        long overtakenUs = decidedUs(overtaker(commit, stage, last, true));
+        long perhapsOvertakenUs = decidedUs(overtaker(commit, stage, commit, false));
         long withinUs = withinUs(commit, stage);
         long endedUs = failure == null ? history.endUs() : failure.decidedUs();
         long spareUs = NOTICED_WITHIN_US + history.slackUs();
@@ -109,7 +111,7 @@ final class ProofsKept {
             return;
         }
         if (requireNonNull(failure.follows()).number() != stage
-                || endedUs + history.slackUs() < Math.min(history.proposedUs(last) + withinUs, overtakenUs)) {
+                || endedUs + history.slackUs() < Math.min(history.proposedUs(last) + withinUs, perhapsOvertakenUs)) {
             findings.add("a proof was given up with no cause", commit.attempt(), failure);
         }
         commit.followUps().stream()
@@ -122,6 +124,15 @@ final class ProofsKept {
                 && failuresBySensor.merge(sensor, 1L, Long::sum) > alarms.raisings(ProofCourse.UNPROVEN, sensor)) {
             findings.add("a failed proof raised no alarm", failure);
         }
+    }
+
+    private boolean endsAsASafetyPut(Commit commit, RecordedOp op, RecordedOp hold) {
+        return op.verb() == RecordedOp.Verb.PUT
+                && hold.verb() == RecordedOp.Verb.HOLD
+                && ReplayedPlant.shareAnOutput(op, hold)
+                && !Objects.equals(op.tuple(), hold.tuple())
+                && HoldStack.priority(hold) != Priority.SAFETY
+                && sources.priority(commit) == Priority.SAFETY;
     }
 
     /** How much of that time the shards surely had leaders. */
@@ -138,8 +149,24 @@ final class ProofsKept {
                 .orElse(0);
     }
 
-    /** The first later commit that gives one of the commit's outputs another value. */
-    private @Nullable Commit overtaker(Commit commit) {
+    private static long decidedUs(@Nullable Commit commit) {
+        return commit == null ? Spans.FOREVER_US : commit.decidedUs();
+    }
+
+    /** The first commit that ends the wait for the stage's proof, or that may have. */
+    private @Nullable Commit overtaker(Commit commit, int stage, Commit since, boolean surely) {
+        return Stream.concat(
+                        Stream.ofNullable(replacer(commit)),
+                        new CoveredProofs(history)
+                                .of(commit, stage, since).stream()
+                                        .filter(change -> change.isSure() || !surely)
+                                        .map(CoveredProofs.Change::by))
+                .min(Comparator.comparingInt(Commit::index))
+                .orElse(null);
+    }
+
+    /** The first later commit that takes the place of one of the commit's commands with another. */
+    private @Nullable Commit replacer(Commit commit) {
         ReplayedPlant plant = new ReplayedPlant(history);
         List<RecordedOp> own = commit.attempt().ops().stream()
                 .filter(op ->
@@ -156,7 +183,8 @@ final class ProofsKept {
                         .filter(op -> op.writes() && !Proofs.isWayOut(op.stage()))
                         .anyMatch(op -> own.stream()
                                 .anyMatch(mine -> ReplayedPlant.shareAPlace(op, mine)
-                                        && !Objects.equals(op.tuple(), mine.tuple()))))
+                                        ? !Objects.equals(op.tuple(), mine.tuple())
+                                        : endsAsASafetyPut(other, op, mine))))
                 .findFirst()
                 .orElse(null);
     }

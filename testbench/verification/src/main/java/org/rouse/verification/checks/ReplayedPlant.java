@@ -44,6 +44,23 @@ final class ReplayedPlant {
                 && place(one).equals(place(other));
     }
 
+    /** Whether the write's stage ends with the very command that waits. That supersedes nothing: the waiting one is still carried out. */
+    static boolean repeats(BagHistory.Use write, RecordedOp waiting) {
+        RecordedOp last = write.commit().attempt().ops().stream()
+                .filter(op -> op.stage() == write.op().stage())
+                .filter(op -> shareAPlace(op, waiting))
+                .reduce(write.op(), (earlier, later) -> later);
+        return !waiting.isOwed() && isSame(last, waiting);
+    }
+
+    static boolean isSame(RecordedOp one, RecordedOp other) {
+        return Objects.equals(one.tuple(), other.tuple()) && lastsUs(one) == lastsUs(other);
+    }
+
+    private static long lastsUs(RecordedOp op) {
+        return op.claim() == null ? 0 : op.claim().lastsUs();
+    }
+
     /** Whether no later op of its stage takes it back. */
     static boolean isLastWord(List<RecordedOp> ops, RecordedOp op) {
         return ops.stream()
@@ -135,7 +152,7 @@ final class ReplayedPlant {
                 .filter(use -> use.commit().origin().equals(origin)
                         ? use.commit().stage() == promised.stage()
                                 || use.commit().stage() == RecordedOp.OWED + promised.stage()
-                        : history.surelyBefore(origin, use.commit().origin()))
+                        : history.surelyBefore(origin, use.commit().origin()) && !repeats(use, promised))
                 .iterator();
         BagHistory.Use settler = null;
         while (later.hasNext()) {

@@ -277,7 +277,7 @@ final class ThenOrder {
     /** Whether the op had its stage's last word on its place, and that got another value. Later stages then wait for a person. */
     private static boolean isCountered(Commit commit, RecordedOp op, Write superseder) {
         List<RecordedOp> ops = commit.attempt().ops();
-        return (op.verb() != superseder.op.verb() || !Objects.equals(op.tuple(), superseder.op.tuple()))
+        return !ReplayedPlant.isSame(op, superseder.op)
                 && ops.subList(ops.indexOf(op) + 1, ops.size()).stream()
                         .noneMatch(later -> later.stage() == op.stage()
                                 && later.bag().equals(op.bag())
@@ -329,8 +329,9 @@ final class ThenOrder {
                 .filter(use -> sources.leavesOutAgainst(use, op));
         return Stream.concat(
                         bag.uses().stream()
-                                .filter(use ->
-                                        use.op().writes() && place(use.op()).equals(place(op))),
+                                .filter(use -> use.op().writes()
+                                        && place(use.op()).equals(place(op))
+                                        && !ReplayedPlant.repeats(use, op)),
                         leftOut)
                 .filter(use -> turn(use.commit(), use.op()) > promised && turn(use.commit(), use.op()) < until)
                 .filter(use -> !Owners.TIME_IS_UP.equals(use.commit().attempt().rule()))
