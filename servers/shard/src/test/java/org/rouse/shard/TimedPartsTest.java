@@ -79,14 +79,17 @@ class TimedPartsTest {
         assertThat(campus.alarms("a")).contains("apart a/lamp");
     }
 
-    /** split-stage-is-apart-in-silence: the fan's hold is carried out, and only its put is superseded. */
+    /** split-stage-is-apart-in-silence: the fan's hold is carried out, and only its first put is superseded. */
     @ParameterizedTest
     @ValueSource(strings = {"a/lamp", "b/lamp"})
     void aLateCommandIsReportedThoughAnotherLineForItsHolderWasSuperseded(String lamp) {
         campus = new TestCampus(0, 2);
         hearFrom("a/damper-1", "a/fan", lamp);
         campus.gateway("a").asleep.add("a/damper-1");
-        send("put a/damper-1 (\"v\", 1); then; " + FAN + "put a/fan (\"v\", 2); put " + lamp + " (\"v\", 1)", 27_000);
+        send(
+                "put a/damper-1 (\"v\", 1); then; " + FAN + "put a/fan (\"v\", 3); put a/fan (\"v\", 2); put " + lamp
+                        + " (\"v\", 1)",
+                27_000);
         campus.submit("put a/fan (\"v\", 2)");
         campus.pass(500);
         assertThat(campus.decisions).extracting(Decision::getReason).contains(Reason.SUPERSEDED);

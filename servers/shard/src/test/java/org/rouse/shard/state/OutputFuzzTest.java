@@ -241,18 +241,11 @@ class OutputFuzzTest {
         Command due = on(owed, work.point);
         if (due != null
                 && work.command.verb() == Verb.PUT
-                && (due.verb() == Verb.PUT || due.verb() == Verb.HOLD || endsAHold(work, due))) {
+                && (due.verb() == Verb.PUT ? due.value() != work.command.value() : due.verb() == Verb.HOLD)) {
             owed = null;
         }
         commit(work, work.effects, Decision.newBuilder().setTxn(work.commit).setRule(work.command.rule()));
         owed = work.isLater ? work : owed;
-    }
-
-    /** Whether a {@code safety} put ends the hold that this owed release is for, which leaves that nothing to do. */
-    private boolean endsAHold(Work put, Command release) {
-        return plain(put.point).holds.stream()
-                .anyMatch(hold -> hold.command().urgency() == release.urgency()
-                        && hold.command().owner().equals(release.owner()));
     }
 
     private void commit(Work work, List<Effect> effects, Decision.Builder decision) {
