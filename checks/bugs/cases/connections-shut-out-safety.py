@@ -9,9 +9,10 @@ import socket
 import threading
 import time
 
-from rig.case import CONTROL, variant, verdict
+from rig.case import CONTROL, keep_warm_up, variant, verdict
 from rig.cluster import Cluster, site
 
+keep_warm_up()
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 COUNT = 0 if CONTROL else min(17_500, resource.getrlimit(resource.RLIMIT_NOFILE)[0] - 500)
 HEAD = "GET /v1/status HTTP/1.1\r\nHost: 127.0.0.1\r\nPadding: " + "x" * 30_000 + ("\r\n\r\n" if variant("whole") else "")

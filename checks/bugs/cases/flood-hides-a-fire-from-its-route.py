@@ -1,10 +1,11 @@
 """A building has 2,000 alarms for refused badges that nobody has acknowledged. Then a safety rule raises an alarm that is routed to the
 fire desk. In the variant `normal` the rule has the usual priority. With --control there are 100."""
 
-from rig.case import CONTROL, until, variant, verdict, within
+from rig.case import CONTROL, keep_warm_up, until, variant, verdict, within
 from rig.lab import Lab, tables
 from rig.webhook import Hook
 
+keep_warm_up()
 PRIORITY = "normal" if variant("normal") else "safety"
 lab = Lab(tables("h/door,h/gw,1,yes,yes\n", "h/door,open,sensor,boolean,false\n",
                  f'bag h/smoke\nbag h/notes\nrule fire; priority {PRIORITY}; when; rd h/smoke (_); do; alarm "fire"; end\n')

@@ -8,9 +8,10 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig.case import CONTROL, verdict, within
+from rig.case import CONTROL, keep_warm_up, verdict, within
 from rig.cluster import Cluster, site
 
+keep_warm_up()
 with Cluster(site({"h/lamp": ("h/gw", ["level,actuator,number,,,0"])}, "bag h/notes\n"), coordinators=1) as c:
     node, streams = c.coordinators[0], []
     viewer = json.loads(c.rouse("token", "create", "wall", "--role=viewer", "--json"))["secret"]

@@ -1,8 +1,9 @@
 """A site of 80,000 devices with short names is applied to a coordinator with a heap of 300 MiB. With --control it has 8,000."""
 
-from rig.case import CONTROL, verdict
+from rig.case import CONTROL, keep_warm_up, verdict
 from rig.lab import Lab, tables
 
+keep_warm_up()
 DEVICES = range(8_000 if CONTROL else 80_000)
 lab = Lab(tables("", "", "bag h/notes\n"))
 lab.start(gateway=False)

@@ -9,9 +9,10 @@ import signal
 import socket
 import time
 
-from rig.case import CONTROL, variant, verdict, within
+from rig.case import CONTROL, keep_warm_up, variant, verdict, within
 from rig.cluster import Cluster, site
 
+keep_warm_up()
 LINES = "rd h/notes (_)\n" * 250
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 with Cluster(site({"h/lamp": ("h/gw", ["level,actuator,number,,,0"])}, "bag h/notes\n"), coordinators=1) as c:

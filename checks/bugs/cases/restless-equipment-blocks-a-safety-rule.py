@@ -6,11 +6,12 @@ import threading
 import time
 from datetime import datetime, timezone
 
-from rig.case import CONTROL, until, verdict, within
+from rig.case import CONTROL, keep_warm_up, until, verdict, within
 from rig.lab import Lab
 from rig.modbus import Equipment
 from rig.mqtt import BROKER, Client, start_broker
 
+keep_warm_up()
 pump, SPEED, FIELDS = Equipment(), (1, "holding", 0), [f"p{number}" for number in range(100)]
 meter = {"leak": False, "restless": False}
 lab = Lab({

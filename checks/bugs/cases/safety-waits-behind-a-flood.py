@@ -15,9 +15,10 @@ import time
 import uuid
 from collections import Counter
 
-from rig.case import CONTROL, environment, moment, until, variant, verdict, within
+from rig.case import CONTROL, environment, keep_warm_up, moment, until, variant, verdict, within
 from rig.cluster import Cluster, site
 
+keep_warm_up()
 PROMPT_S, FLOOD_S, DEADLINE_S, SLACK_S = 4, 8, 5, 7
 MOST_SHARE_AHEAD, NEVER = 1 / 15, float("inf")
 files = site({"a/smoke": ("a/gw", ["v,sensor,number,,,0"]), "a/fan": ("a/gw", ["v,actuator,number,,,0"])},

@@ -21,6 +21,7 @@ CONTROL = "--control" in sys.argv
 FOLDER = Path(tempfile.mkdtemp(prefix="rouse-case-"))
 BEGAN = time.time()
 children = []
+warms_up = False
 
 
 @atexit.register
@@ -45,7 +46,13 @@ def variant(name):
 def environment(heap_mib):
     """The environment for Rouse's programs, with small JVMs, since many cases run side by side."""
     return {name: value for name, value in os.environ.items() if not name.startswith("ROUSE_")} | {
-        "ROUSE_JAVA_OPTS": f"-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1 -Xmx{heap_mib}m"}
+        "ROUSE_JAVA_OPTS": f"-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1 -Xmx{heap_mib}m -Drouse.skip-warm-up={not warms_up}"}
+
+
+def keep_warm_up():
+    """For a case that loads a coordinator, before it makes its cluster. The others leave out the warm-up, a third of their cost."""
+    global warms_up
+    warms_up = True
 
 
 def launch(*command, **options):

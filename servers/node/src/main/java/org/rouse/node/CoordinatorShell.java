@@ -43,10 +43,11 @@ import org.slf4j.LoggerFactory;
 public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI api) {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorShell.class);
     private static final CompletableFuture<CoordinatorNode> FIRST_NODE = new CompletableFuture<>();
+    // Saves three processor-seconds at each start. It is off because a cold node's first building would stall at the
+    // peak. Turn it on for tests that start many nodes for a tiny site. See journal/decisions/testing/ci-time.md.
+    private static final boolean SKIPS_WARM_UP = Boolean.getBoolean("rouse.skip-warm-up");
     /** It runs once in a process, however often it is begun. */
-    private static final FutureTask<?> WARM_UP =
-            new FutureTask<>(() -> WarmUp.run(() -> FIRST_NODE.isDone() && leadsABuilding(FIRST_NODE.join()))
-                    .size());
+    private static final FutureTask<?> WARM_UP = new FutureTask<>(CoordinatorShell::warmUp, null);
 
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
     private static final int MOST_LOOKS_FOR_REJOINING = 200;
@@ -133,6 +134,12 @@ public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI
     /** Only after a {@link #start}. */
     public static void awaitWarmUp() throws ExecutionException, InterruptedException {
         WARM_UP.get();
+    }
+
+    private static void warmUp() {
+        if (!SKIPS_WARM_UP) {
+            WarmUp.run(() -> FIRST_NODE.isDone() && leadsABuilding(FIRST_NODE.join()));
+        }
     }
 
     /** Beside the replay it would delay the first commit after a power cut. A building goes back to a node only 10 s after it has rejoined. */
