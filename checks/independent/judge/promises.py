@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import traceback
+from concurrent.futures import ProcessPoolExecutor
 
 from . import (
     absence, alarms, audit, backups, batteries, bounds, cases, devices, early, holds, interlocks, keys, latches, missed, order, progress,
@@ -54,8 +55,9 @@ def judge(history):
     if len(history.reports) < LARGE:
         verdicts = map(_violations, promises)
     else:
-        with multiprocessing.get_context("fork").Pool(min(8, os.cpu_count())) as pool:
-            verdicts = pool.map(_violations, promises, chunksize=1)
+        # This pool raises an error if a worker is killed, as for want of memory. That of `multiprocessing` would wait for ever.
+        with ProcessPoolExecutor(min(8, os.cpu_count()), multiprocessing.get_context("fork")) as pool:
+            verdicts = list(pool.map(_violations, promises))
     found = {promise.__name__.replace("_", "-"): verdict for promise, verdict in zip(promises, verdicts)}
     for name, violations in cases.verdicts(history).items():  # A drill may try a promise that the load tries too.
         if violations or name not in found:
