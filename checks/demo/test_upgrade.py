@@ -15,7 +15,8 @@ FIRST_RELEASE = os.environ.get("ROUSE_0_1_0")
 SECOND_RELEASE = os.environ.get("ROUSE_0_2_0")
 THIRD_RELEASE = os.environ.get("ROUSE_0_3_0")
 FOURTH_RELEASE = os.environ.get("ROUSE_0_4_0")
-LAST_RELEASE = os.environ.get("ROUSE_0_4_1")
+FIFTH_RELEASE = os.environ.get("ROUSE_0_4_1")
+LAST_RELEASE = os.environ.get("ROUSE_0_5_0")
 NEXT_RELEASE = os.environ.get("ROUSE_NEXT")
 LAMPS = ["b1/lamp", "b1/pending", "b1/locked", "b1/slow", "b2/lamp"]
 SITE = {
@@ -130,26 +131,33 @@ class UpgradeTest(ClusterCase):
         self.assertEqual({node["release"] for node in status["coordinators"]}, {self.release})
         self.assertEqual(status["buildings"][0]["gateway_releases"], {"b1/gw": self.release, "b1/spare": self.release})
 
-    @unittest.skipUnless(LAST_RELEASE, "set ROUSE_0_4_1 to the launcher of a build of 0.4.1")
+    @unittest.skipUnless(LAST_RELEASE, "set ROUSE_0_5_0 to the launcher of a build of 0.5.0")
     def test_a_loaded_cluster_of_the_last_release_can_go_back_before_its_last_node_and_is_upgraded_without_loss(self):
-        self.launcher = LAST_RELEASE
+        self.upgrade_under_load(LAST_RELEASE, "0.5.0", version=6)
+
+    @unittest.skipUnless(FIFTH_RELEASE, "set ROUSE_0_4_1 to the launcher of a build of 0.4.1")
+    def test_a_loaded_cluster_of_the_fifth_release_can_go_back_before_its_last_node_and_is_upgraded_without_loss(self):
+        self.upgrade_under_load(FIFTH_RELEASE, "0.4.1", version=5)
+
+    def upgrade_under_load(self, launcher, release, version):
+        self.launcher = launcher
         self.write_site({**SITE, "rules/orders.rules": Clerks.BAGS})
         self.issue(5)
         self.coordinators = self.start_coordinators()
         with self.start_site() as visitors, Clerks(self) as clerks:
-            for self.launcher, numbers in (ROUSE, [1, 2, 3, 4]), (LAST_RELEASE, [1, 2, 3, 4]), (ROUSE, [5, 4, 3, 2, 1]):
+            for self.launcher, numbers in (ROUSE, [1, 2, 3, 4]), (launcher, [1, 2, 3, 4]), (ROUSE, [5, 4, 3, 2, 1]):
                 for number in numbers:
-                    self.assertEqual(self.rouse("status")["cluster_version"], 5)
+                    self.assertEqual(self.rouse("status")["cluster_version"], version)
                     self.restart(number)
                     visitors.await_more(5)
                     clerks.await_more(20)
-            until("the version to rise", lambda: self.rouse("status")["cluster_version"] > 5)
+            until("the version to rise", lambda: self.rouse("status")["cluster_version"] > version)
             for name in "b1/spare", "b1/gw":
                 self.gateways[name].stop()
                 self.start_gateway(name).printed("running")
                 visitors.await_more(20)
 
-        self.assert_each_admitted_once(visitors, f"from 0.4.1, beside {len(clerks.numbers)} orders")
+        self.assert_each_admitted_once(visitors, f"from {release}, beside {len(clerks.numbers)} orders")
         self.assertCountEqual(clerks.filed(), [list(order) for order in clerks.numbers.items()])
         self.assertEqual(sorted(clerks.numbers.values()), list(range(len(clerks.numbers))))
         first = next(iter(clerks.numbers))
@@ -158,12 +166,19 @@ class UpgradeTest(ClusterCase):
         until("the whole audit", lambda: self.run_rouse("audit").returncode == 0)
         self.assertEqual([record["action"]["subject"] for record in self.rouse("audit", "apply")["records"]], ["site version 1"])
 
-        self.launcher = LAST_RELEASE
+        self.launcher = launcher
         self.coordinators[3].stop()
         self.assertEqual(self.start_coordinator(3).process.wait(120), 70)
 
-    @unittest.skipUnless(LAST_RELEASE, "set ROUSE_0_4_1 to the launcher of a build of 0.4.1")
+    @unittest.skipUnless(LAST_RELEASE, "set ROUSE_0_5_0 to the launcher of a build of 0.5.0")
     def test_firmware_of_the_last_release_is_served_and_its_flash_opens_on_the_new(self):
+        self.update_firmware(LAST_RELEASE, radio_version="5")
+
+    @unittest.skipUnless(FIFTH_RELEASE, "set ROUSE_0_4_1 to the launcher of a build of 0.4.1")
+    def test_firmware_of_the_fifth_release_is_served_and_its_flash_opens_on_the_new(self):
+        self.update_firmware(FIFTH_RELEASE, radio_version="4")
+
+    def update_firmware(self, launcher, radio_version):
         def hold_both(level):
             lines = "; ".join(f'hold {lamp} ("level", {level}) for 10m' for lamp in ("b1/lamp", "b2/lamp"))
             return self.rouse("txn", "--wait", "may end apart", lines)["parts"]
@@ -176,11 +191,11 @@ class UpgradeTest(ClusterCase):
         self.start_coordinator(1)
         self.rouse("apply", "site")
         self.start_gateway("b1/gw")
-        self.launcher = LAST_RELEASE
+        self.launcher = launcher
         devices = self.start_devices()
         self.launcher = ROUSE
         self.await_joined(6)
-        self.assertEqual(versions(), {"4"})
+        self.assertEqual(versions(), {radio_version})
         self.assertEqual({part["state"] for part in hold_both(7)}, {"applied"})
 
         devices.stop()

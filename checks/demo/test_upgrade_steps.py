@@ -22,7 +22,7 @@ SITE = {
 }
 
 
-@unittest.skipUnless(test_upgrade.LAST_RELEASE, "set ROUSE_0_4_1 to the launcher of a build of 0.4.1")
+@unittest.skipUnless(test_upgrade.FIFTH_RELEASE, "set ROUSE_0_4_1 to the launcher of a build of 0.4.1")
 class UpgradeStepsTest(ClusterCase):
     def flows(self):
         """Each position that the valve itself has taken since its first."""
@@ -40,7 +40,7 @@ class UpgradeStepsTest(ClusterCase):
         until("the gas to open", lambda: flow in self.flows())
 
     def test_a_loaded_cluster_loses_nothing_and_its_lesser_rule_resets_the_latch_once_the_site_says_so(self):
-        self.launcher = test_upgrade.LAST_RELEASE
+        self.launcher = test_upgrade.FIFTH_RELEASE
         self.write_site(SITE)
         self.issue(3)
         coordinators = {number: self.start_coordinator(number) for number in self.apis}
@@ -71,7 +71,7 @@ class UpgradeStepsTest(ClusterCase):
                 self.start_coordinator(number)
                 until("a coordinator to spare", lambda: self.rouse("status")["failures_to_spare"] == 1)
                 serve()
-            until("the version to rise", lambda: self.rouse("status")["cluster_version"] == 6)
+            until("the version to rise", lambda: self.rouse("status")["cluster_version"] > 5)
             type_in(self.devices, "b1/knob flow 6")
             until("the alarm", lambda: "latched" in self.run_rouse("alarms").stdout)
             self.assertEqual([(latch["device"], latch["rule"]) for latch in self.rouse("latches")["latches"]], [("b2/gas", "leak")])

@@ -36,7 +36,7 @@ import org.rouse.verification.Verifier;
 /** What each release stored opens whole. {@code src/test/releases/README.md} says what the data holds. */
 @SuppressWarnings("NullAway.Init")
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
 class ReleasedDataTest {
     private static final String QUOTED_NOTE = "(\"a \\\"quoted\\\" text\", -2.5, true)";
 
@@ -219,7 +219,7 @@ class ReleasedDataTest {
         assertThat(report.violations())
                 .as("releases before 0.4.0 committed a rule's two commands under holds, and nothing else is wrong")
                 .map(Object::toString)
-                .hasSize(release.equals("0.4.0") ? 0 : 2)
+                .hasSize(release.compareTo("0.4.0") < 0 ? 2 : 0)
                 .allMatch(text ->
                         text.startsWith("whole-in-the-plant: h/lab-1/damper-") && text.contains("cool:h/lab-1"));
         assertThat(report.json().path("served").asInt())
