@@ -27,7 +27,7 @@ def next_release(running, folder, new_field):
     changed = {str(file.relative_to(folder / "classes")): file.read_bytes() for file in (folder / "classes").rglob("*.class")}
 
     fields = (ROOT / "plumbing/messages/src/main/resources" / RESOURCES / "logged-fields.txt").read_text()
-    newest = max(map(int, re.findall(r"^\d+", fields, re.MULTILINE)))
+    newest = int(re.search(r"NEWEST_VERSION = 1 \+ (\d+)", (folder / "sources/Release.java").read_text())[1])
     changed[RESOURCES + "logged-fields.txt"] = re.sub(rf"\d+(?= {re.escape(new_field)} )", str(newest + 1), fields)
     changed[RESOURCES + "release.txt"] = "next"
 
