@@ -50,7 +50,7 @@ def environment(heap_mib):
 
 
 def keep_warm_up():
-    """For a case that loads a coordinator, before it makes its cluster. The others leave out the warm-up, a third of their cost."""
+    """For a case that loads a coordinator, before it makes its cluster. The others leave out the warm-up, to start sooner."""
     global warms_up
     warms_up = True
 
