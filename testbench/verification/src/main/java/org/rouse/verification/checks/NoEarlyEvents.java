@@ -37,12 +37,14 @@ final class NoEarlyEvents {
 
     private final History history;
     private final JudgedRoom room;
+    private final Troubles troubles;
     private final Findings findings;
 
     private NoEarlyEvents(History history, Findings findings) {
         this.history = history;
         this.findings = findings;
         room = new JudgedRoom(history);
+        troubles = new Troubles(history);
     }
 
     static void check(History history, Findings findings) {
@@ -89,7 +91,7 @@ final class NoEarlyEvents {
                         : 0;
             }
         }
-        if (!isEdited(rule)) {
+        if (!discards.isEmpty() && !isEdited(rule)) {
             judgeDiscards(rule, matches, point, discards);
         }
         if (discards.size() > excused && !isEdited(rule)) {
@@ -119,7 +121,6 @@ final class NoEarlyEvents {
 
     /** Each discard needs an event of its own that no rule served, and whose lines were in doubt between the two. */
     private void judgeDiscards(Rule rule, Matches matches, Point point, List<Attempt> discards) {
-        Troubles troubles = new Troubles(history);
         Spans hidden = history.devicesOf(rule.when()).stream()
                 .map(troubles::of)
                 .reduce(troubles.ofCoordinators(), Spans::union)
