@@ -43,7 +43,8 @@ import org.slf4j.LoggerFactory;
 public record CoordinatorShell(CoordinatorNode node, TlsTransport transport, URI api) {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorShell.class);
     private static final CompletableFuture<CoordinatorNode> FIRST_NODE = new CompletableFuture<>();
-    // Saves three processor-seconds at each start. It is off because a cold node's first building would stall at the
+    // Saves up to four processor-seconds at each start. It is off because a cold node's first building would stall at
+    // the
     // peak. Turn it on for tests that start many nodes for a tiny site. See journal/decisions/testing/ci-time.md.
     private static final boolean SKIPS_WARM_UP = Boolean.getBoolean("rouse.skip-warm-up");
     /** It runs once in a process, however often it is begun. */
