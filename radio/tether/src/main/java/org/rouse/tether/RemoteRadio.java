@@ -19,6 +19,12 @@ public final class RemoteRadio implements GatewayRadio {
     /** Three seconds' worth. They are counted, and not timed, so that a pause of the gateway is not held against the radio. */
     private static final int MOST_UNANSWERED = 6;
 
+    /** A driver that leaves so many greetings unanswered has stood still, or may have. One may only be on its way. */
+    private static final int UNANSWERED_IN_A_STANDSTILL = 2;
+
+    /** A driver has read the frames that queued during its standstill by then. It dates them as if they had just come. */
+    private static final long DRAINS_US = 100_000;
+
     private final Loop loop;
     private final CellLink link;
     private @Nullable Listener listener;
@@ -27,10 +33,15 @@ public final class RemoteRadio implements GatewayRadio {
     private boolean driverDatesFrames;
     private boolean muted;
     private int unanswered;
+    private long heardUs;
+    private long stoodFromUs;
+    private long drainedUs = Long.MIN_VALUE;
+    private long waitedUs;
     private int payloadLimitBytes = Frame.LEAST_PAYLOAD_LIMIT_BYTES;
 
     public RemoteRadio(Loop loop, String cell, String gateway, DatagramSink hub) {
         this.loop = loop;
+        heardUs = loop.nowUs();
         this.link = new CellLink(loop, cell, HardwareId.of(gateway), hub);
     }
 
@@ -43,6 +54,11 @@ public final class RemoteRadio implements GatewayRadio {
     @Override
     public boolean isPresent() {
         return unanswered <= MOST_UNANSWERED;
+    }
+
+    @Override
+    public int mayHaveWaitedMs() {
+        return (int) (Math.min(waitedUs, LONGEST_WAIT_US) / 1_000);
     }
 
     /** The first call attaches it to the cell. */
@@ -109,10 +125,16 @@ public final class RemoteRadio implements GatewayRadio {
         if (listener == null) {
             return false;
         }
+        long nowUs = loop.nowUs();
+        if (unanswered >= UNANSWERED_IN_A_STANDSTILL) {
+            stoodFromUs = heardUs;
+            drainedUs = nowUs + DRAINS_US;
+        }
         if (body instanceof Datagram.Arrived arrived) {
             boolean dated = arrived.atUs() != Datagram.UNDATED;
             driverDatesFrames |= dated;
-            if (!dated || loop.nowUs() - arrived.atUs() <= LONGEST_WAIT_US) {
+            waitedUs = nowUs - Math.min(dated ? arrived.atUs() : nowUs, nowUs < drainedUs ? stoodFromUs : nowUs);
+            if (waitedUs <= LONGEST_WAIT_US) {
                 listener.received(arrived.frame(), arrived.hops());
             }
         } else if (body instanceof Datagram.Attached attached) {
@@ -130,6 +152,7 @@ public final class RemoteRadio implements GatewayRadio {
             return false;
         }
         unanswered = 0;
+        heardUs = nowUs;
         return true;
     }
 }

@@ -41,6 +41,11 @@ public interface GatewayRadio {
      */
     void wake(long ticket, List<WakeAddress> addresses);
 
+    /** While the listener is being given a frame: at most how long that has waited since the radio received it, as far as is known. */
+    default int mayHaveWaitedMs() {
+        return 0;
+    }
+
     /**
      * What the radio reports. A report from a radio behind a socket may be lost or late, so {@code tookUs} is by the radio's
      * own clock, from when it was handed the frame or call.

@@ -49,6 +49,12 @@ public final class OfferClock {
         return Math.floorMod(now - Math.floorMod(now - lowBits, values), TICKS);
     }
 
+    /** As {@link #oldestMs}, without rounding the present up to its tick's end. */
+    public static long sinceMs(int shown, long gatewayUs) {
+        return (Math.floorMod(at(gatewayUs) - shown, TICKS) * TICK_US + Math.floorMod(gatewayUs, TICK_US) + 999)
+                / 1_000;
+    }
+
     /** At most how long ago a device's copy showed this. */
     public static long oldestMs(int shown, long gatewayUs) {
         return (Math.floorMod(at(gatewayUs) - shown, TICKS) + 1) * TICK_US / 1_000 + 1;

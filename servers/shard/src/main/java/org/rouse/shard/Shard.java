@@ -327,6 +327,7 @@ public final class Shard implements Replica.Machine {
         Loop own = runner.loop();
         List<StaleVote> unreported = committedState.unreportedVotes();
         OptionalLong slowFromUs = committedState.clock().slowFromUs();
+        long lastEntryUs = committedState.clock().lastEntryUs();
         runner.open(
                 () -> new ShardLeader(
                         building,
@@ -337,6 +338,7 @@ public final class Shard implements Replica.Machine {
                         log,
                         committed.revive(),
                         own.nowUs() + steadyOffsetUs,
+                        lastEntryUs,
                         committedState,
                         random),
                 tookOver,

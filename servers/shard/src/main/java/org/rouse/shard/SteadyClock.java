@@ -49,6 +49,10 @@ final class SteadyClock {
         return loop.nowUs() + offsetUs;
     }
 
+    long lastEntryUs() {
+        return lastEntryUs;
+    }
+
     /** The tighter of two bounds is kept, unless entries have since shown it wrong. A copy that has run ahead is set back. */
     void bound(Replica.ClockReading most) {
         long newUs = most.shownUs() - most.atUs();

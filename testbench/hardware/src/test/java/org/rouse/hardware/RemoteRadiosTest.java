@@ -118,6 +118,25 @@ class RemoteRadiosTest {
     }
 
     @Test
+    void aFrameThatWaitedOutItsDriversPauseIsDroppedAndLaterOnesAreNot() {
+        RemoteRadio served = new RemoteRadio(rig.clock, "gw", "backup", greeting -> {});
+        Ear its = new Ear(rig.clock);
+        served.listen(its);
+        rig.probe(0).onCall = board -> board.send(frame(1));
+        rig.clock.advance(10 * SECOND_US);
+
+        for (int frames = 0; frames < 2; frames++) {
+            toldToRadio.clear();
+            radio.wake(frames, List.of(WakeAddress.CELL));
+            rig.clock.advance(200_000);
+            toldToRadio.forEach(served::receive);
+            assertThat(its.frames).hasSize(frames);
+        }
+        assertThat(ear.frames).hasSize(2);
+        assertThat(served.mayHaveWaitedMs()).isBetween(100, 200);
+    }
+
+    @Test
     void aDriverThatKnowsOnlyThePlainGreetingServesAGatewayWithFramesOfTheFirstKind() {
         List<byte[]> told = new ArrayList<>();
         int kind = 1 + 2 * Long.BYTES;

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
@@ -13,11 +14,11 @@ import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
-import org.rouse.rules.SiteMap;
+import org.rouse.tuples.Value;
 
 /**
  * Refuses rules with different homes that take one device's events and command the same output at the same priority. A shard keeps the
- * events' order only among its own rules, so an older start could undo a later stop.
+ * events' order only among its own rules, so an older start could undo a later stop. It also refuses discards that nobody would remove.
  */
 final class EventHomes {
     private final Inventory inventory;
@@ -27,6 +28,22 @@ final class EventHomes {
     private record Taker(Rule rule, Map<String, Line> gets, List<Contest> contests, String file, int line) {}
 
     private record Contest(String source, Priority priority, String output, Expression point) {}
+
+    private record Discard(String rule, String home, Point point, Line.Seek get) {
+        boolean contradicts(Discard other) {
+            return !home.equals(other.home) && point.equals(other.point) && mayFit(other) && other.mayFit(this);
+        }
+
+        /** False if the other takes one value only, and this does not take that. */
+        private boolean mayFit(Discard other) {
+            Value only = other.get.fields().size() == 2
+                    ? other.get.fields().get(1).condition().only()
+                    : null;
+            return only == null
+                    || get.fields().size() != 2
+                    || get.fields().get(1).condition().accepts(only);
+        }
+    }
 
     EventHomes(Inventory inventory) {
         this.inventory = inventory;
@@ -55,20 +72,53 @@ final class EventHomes {
     }
 
     /** A rule's home can depend on any of the site's bags, so this comes after all rules. */
-    void report(SiteMap sites, SiteFindings mistakes) {
+    void report(RuleHomes homes, SiteFindings mistakes) {
         Map<Contest, Map<String, Taker>> firstByHome = new HashMap<>();
         for (Taker taker : takers) {
-            String home = sites.homeOf(taker.rule);
+            String home = homes.of(taker.rule);
             taker.contests.forEach(contest -> firstByHome
                     .computeIfAbsent(contest, any -> new LinkedHashMap<>())
                     .putIfAbsent(home, taker));
         }
         for (Taker taker : takers) {
-            String objection = objection(taker, sites.homeOf(taker.rule), firstByHome);
+            String objection = objection(taker, homes.of(taker.rule), firstByHome);
             if (objection != null) {
                 mistakes.stricter().add(taker.file, taker.line, "homes", () -> objection);
             }
         }
+        refuseLastingDiscards(homes, mistakes);
+    }
+
+    /** Each building leaves an event that it has discarded to the other, so only its expiry removes it. */
+    private void refuseLastingDiscards(RuleHomes homes, SiteFindings mistakes) {
+        Map<String, List<Discard>> byDevice = new HashMap<>();
+        for (Taker taker : takers) {
+            for (Line line : hasEarlyEvents(taker.rule) ? taker.rule.when() : List.<Line>of()) {
+                for (Point point : eventPoints(line, inventory::device)) {
+                    if (point.expiry() != null || !(line instanceof Line.Seek get)) {
+                        continue;
+                    }
+                    Discard discard = new Discard(taker.rule.name(), homes.of(taker.rule), point, get);
+                    List<Discard> earlier = byDevice.computeIfAbsent(get.bag(), any -> new ArrayList<>());
+                    earlier.stream().filter(discard::contradicts).findFirst().ifPresent(other -> mistakes.stricter()
+                            .add(
+                                    taker.file,
+                                    taker.line,
+                                    "lasting",
+                                    () -> discard.rule + " runs in " + discard.home + " and " + other.rule + " in "
+                                            + other.home + ", and both discard early events of " + get.bag()
+                                            + ", which would stay until it is full; give its point " + point.name()
+                                            + " an expires_s, or run both rules in one building"));
+                    earlier.add(discard);
+                }
+            }
+        }
+    }
+
+    /** Whether it discards them, and has a line for which they can be early. */
+    private static boolean hasEarlyEvents(Rule rule) {
+        return rule.discardsEarlyEvents()
+                && rule.when().stream().filter(Line.Seek.class::isInstance).count() > 1;
     }
 
     /** Two rivals are sent to the building of the same device, whichever of them is looked at. */
@@ -95,11 +145,18 @@ final class EventHomes {
     }
 
     static boolean mayTakeAnEvent(Line line, Inventory inventory) {
-        SiteDevice device = line instanceof Line.Seek get && get.is(Line.Verb.GET) ? inventory.device(get.bag()) : null;
+        return !eventPoints(line, inventory::device).isEmpty();
+    }
+
+    /** Those whose events the line may take. */
+    static List<Point> eventPoints(Line line, Function<String, @Nullable SiteDevice> devices) {
+        SiteDevice device = line instanceof Line.Seek get && get.is(Line.Verb.GET) ? devices.apply(get.bag()) : null;
         String name = RuleCheck.pointNamedBy(line);
-        return device != null
-                && device.points().stream()
-                        .anyMatch(point -> point.role() == Point.Role.EVENT
-                                && (name == null || point.name().equals(name)));
+        return device == null
+                ? List.of()
+                : device.points().stream()
+                        .filter(point -> point.role() == Point.Role.EVENT
+                                && (name == null || point.name().equals(name)))
+                        .toList();
     }
 }

@@ -15,8 +15,9 @@ import org.rouse.rules.Rule;
  */
 final class FarLocks {
     private final Inventory inventory;
-    private final Map<String, String> safetyReaders = new HashMap<>();
-    private final List<FarRead> farReads = new ArrayList<>();
+    private final List<Placed> readers = new ArrayList<>();
+
+    private record Placed(Rule rule, String file, int line) {}
 
     private record FarRead(String device, String rule, String home, String file, int line) {}
 
@@ -26,24 +27,29 @@ final class FarLocks {
 
     /** A loop wakes no sensor, and a rule that only watches locks nothing. */
     void rule(Rule rule, String file, int number) {
-        String home = Names.home(rule.lines());
-        if (home == null || rule.isLoop() || rule.watchOnly()) {
-            return;
-        }
-        for (Line line : rule.lines()) {
-            String device = line.bag();
-            if (device == null || !readsASensor(line, device)) {
-                continue;
-            }
-            if (!Names.building(device).equals(home)) {
-                farReads.add(new FarRead(device, rule.name(), home, file, number));
-            } else if (rule.priority() == Priority.SAFETY) {
-                safetyReaders.putIfAbsent(device, rule.name());
-            }
+        if (Names.home(rule.lines()) != null && !rule.isLoop() && !rule.watchOnly()) {
+            readers.add(new Placed(rule, file, number));
         }
     }
 
-    void report(SiteFindings warnings) {
+    void report(RuleHomes homes, SiteFindings warnings) {
+        Map<String, String> safetyReaders = new HashMap<>();
+        List<FarRead> farReads = new ArrayList<>();
+        for (Placed placed : readers) {
+            Rule rule = placed.rule;
+            String home = homes.of(rule);
+            for (Line line : rule.lines()) {
+                String device = line.bag();
+                if (device == null || !readsASensor(line, device)) {
+                    continue;
+                }
+                if (!Names.building(device).equals(home)) {
+                    farReads.add(new FarRead(device, rule.name(), home, placed.file, placed.line));
+                } else if (rule.priority() == Priority.SAFETY) {
+                    safetyReaders.putIfAbsent(device, rule.name());
+                }
+            }
+        }
         for (FarRead read : farReads.stream().distinct().toList()) {
             String reader = safetyReaders.get(read.device);
             if (reader != null) {

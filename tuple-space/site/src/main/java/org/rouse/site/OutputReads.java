@@ -1,5 +1,6 @@
 package org.rouse.site;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Line;
@@ -13,6 +14,9 @@ final class OutputReads {
     private final Inventory inventory;
     private final SiteFindings mistakes;
     private final SiteFindings warnings;
+    private final List<Watch> watches = new ArrayList<>();
+
+    private record Watch(Rule rule, Line.Seek line, String file, int number) {}
 
     OutputReads(Inventory inventory, SiteFindings mistakes, SiteFindings warnings) {
         this.inventory = inventory;
@@ -21,6 +25,8 @@ final class OutputReads {
     }
 
     void rule(Rule rule, String file, int number) {
+        RuleHomes.watchedOutputs(rule, inventory::device)
+                .forEach(line -> watches.add(new Watch(rule, line, file, number)));
         List<Line> lines = rule.lines();
         for (int index = 0; index < lines.size(); index++) {
             if (!(lines.get(index) instanceof Line.Seek seek)) {
@@ -40,18 +46,29 @@ final class OutputReads {
         }
     }
 
+    /** A rule's home can depend on the other rules, so this comes after all of them. */
+    void report(RuleHomes homes) {
+        for (Watch watch : watches) {
+            String bag = watch.line.bag();
+            if (!Names.building(bag).equals(homes.of(watch.rule))) {
+                mistakes.stricter()
+                        .add(
+                                watch.file,
+                                watch.number,
+                                "far output",
+                                () -> watch.rule.name()
+                                        + (watch.rule.dwell().isZero()
+                                                ? " cannot tell early events by "
+                                                : " cannot time ")
+                                        + bag + ", since it does not see the holds of " + Names.building(bag)
+                                        + "; name a bag of that building first, read a sensor, or"
+                                        + toReadTheBase(watch.line));
+            }
+        }
+    }
+
     private void check(Rule rule, Line.Seek seek, boolean isInWhen, String file, int number) {
-        if (isInWhen && !rule.dwell().isZero() && !Names.building(seek.bag()).equals(rule.home())) {
-            mistakes.stricter()
-                    .add(
-                            file,
-                            number,
-                            "far output",
-                            () -> rule.name() + " cannot time " + seek.bag() + ", since it does not see the holds of "
-                                    + Names.building(seek.bag())
-                                    + "; name a bag of that building first, read a sensor, or"
-                                    + toReadTheBase(seek));
-        } else if (isInWhen && rule.lines().stream().anyMatch(line -> claims(line, seek))) {
+        if (isInWhen && rule.lines().stream().anyMatch(line -> claims(line, seek))) {
             warnings.add(
                     file,
                     number,

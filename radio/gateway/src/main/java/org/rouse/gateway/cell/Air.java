@@ -102,6 +102,10 @@ public final class Air {
         return recentAirtimeUs / USE_MEMORY_US;
     }
 
+    int mayHaveWaitedMs() {
+        return radio.mayHaveWaitedMs();
+    }
+
     /** An empty frame, as large as the radio allows. */
     public OutgoingFrame newFrame() {
         return new OutgoingFrame(radio.payloadLimitBytes(), loop.nowUs());

@@ -253,6 +253,10 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
 
     @Override
     public void received(Frame frame, int hops) {
+        received(frame, hops, Math.max(unread.mayHaveWaitedMs(), air.mayHaveWaitedMs()));
+    }
+
+    private void received(Frame frame, int hops, int mayHaveWaitedMs) {
         air.strain().lookAtTheTurn();
         air.timing().link().heard(loop.nowUs());
         Peer peer = byHardwareId.get(frame.source());
@@ -273,7 +277,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
             peer.path().passedOver();
         } else if (peer.isServed()) {
             link.open(frame, peer.guess(loop.nowUs()), peer.mark.life())
-                    .ifPresent(received -> take(peer, received, hops));
+                    .ifPresent(received -> take(peer, received, hops, mayHaveWaitedMs));
             tellWhatIsLearnt(peer);
         }
     }
@@ -295,7 +299,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         return peer;
     }
 
-    private void take(Peer peer, GatewayLink.Received received, int hops) {
+    private void take(Peer peer, GatewayLink.Received received, int hops, int mayHaveWaitedMs) {
         long nowUs = loop.nowUs();
         endJam(nowUs);
         int incarnation = received.incarnation();
@@ -317,7 +321,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
         } else if (!(stalls.dropsDatedFrames(nowUs) && received.items().stream().anyMatch(GatewayStalls::isDated))) {
             policy.heard(peer, received.items());
             boolean owedMeeting = nowUs < peer.tellsMeetingUs;
-            UplinkItems.take(peer, received, nowUs, unread.mayHaveWaitedMs());
+            UplinkItems.take(peer, received, nowUs, mayHaveWaitedMs);
             if (!owedMeeting && nowUs < peer.tellsMeetingUs) {
                 loop.after(peer.tellsMeetingUs - nowUs, () -> UplinkItems.tellAttentive(peer, loop.nowUs()));
             }
@@ -383,7 +387,7 @@ public final class Cell implements Session.Served, GatewayRadio.Listener {
             Overheard last = peer.isServed() ? overheard.remove(peer.hardwareId()) : null;
             if (last != null && loop.nowUs() - last.atUs() < OVERHEARD_LASTS_US) {
                 // To the books it is a frame that the radio has delayed.
-                received(last.frame(), last.hops());
+                received(last.frame(), last.hops(), (int) ((loop.nowUs() - last.atUs()) / 1_000));
             }
         }
     }

@@ -10,7 +10,7 @@ import org.rouse.wire.Uplink;
  */
 final class GatewayStalls {
     /** A shard allows a second for the error of a sample's time, and a session that serves ticks at least once a second. */
-    private static final long STALL_US = 1_500_000;
+    static final long STALL_US = 1_500_000;
 
     /** The frames that queued have been read by then. */
     static final long DRAINS_US = 100_000;

@@ -85,6 +85,7 @@ public final class Peer {
     long offerClockAheadUs;
 
     final StampOrigin stamps = new StampOrigin();
+    final FrameAges frameAges = new FrameAges();
     final SpokenVersion spoken = new SpokenVersion();
     final SpokenMark mark = new SpokenMark();
     final OfferWaste offerWaste = new OfferWaste();
@@ -183,6 +184,11 @@ public final class Peer {
     /** The time by which its offers are dated. */
     public long offerTimeUs(long nowUs) {
         return nowUs + offerClockAheadUs;
+    }
+
+    /** Whether its copy of the offer clock has seemed to be far behind since the last call. */
+    public boolean takeOwedClock() {
+        return frameAges.takeOwedClock();
     }
 
     public OfferWaste offerWaste() {

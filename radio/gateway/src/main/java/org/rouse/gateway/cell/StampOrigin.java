@@ -36,9 +36,13 @@ final class StampOrigin {
         oursFromCount = Math.min(oursFromCount, count);
     }
 
+    boolean isOurs(long count) {
+        return count >= oursFromCount;
+    }
+
     /** The unasked vote from the frame with this count, dated long ago unless its stamp is ours. */
     Uplink.Vote dated(Uplink.Vote vote, long count, long offerTimeUs) {
-        return vote.ask() == 0 || count >= oursFromCount
+        return vote.ask() == 0 || isOurs(count)
                 ? vote
                 : new Uplink.Vote(
                         vote.number(), vote.answer(), OfferClock.longAgo(offerTimeUs) + 1, vote.sample(), vote.cover());

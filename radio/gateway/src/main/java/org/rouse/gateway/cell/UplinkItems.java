@@ -3,6 +3,7 @@ package org.rouse.gateway.cell;
 import java.util.List;
 import org.rouse.gateway.cell.Part.Stage;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Vote;
 import org.rouse.wire.Downlink;
@@ -29,9 +30,12 @@ final class UplinkItems {
         if (!peer.saidOver) {
             tellFirstOver(peer, frame.items());
         }
+        int delayMs = peer.frameAges.delayMs(peer, frame, nowUs);
         for (Uplink item : frame.items()) {
             if (item instanceof Uplink.Sample sample) {
-                sample(peer, sample, nowUs, mayHaveWaitedMs);
+                if (!peer.frameAges.awaitsARepeat(delayMs, nowUs)) {
+                    sample(peer, sample, nowUs, Math.max(mayHaveWaitedMs, doubtMs(peer, sample, delayMs)));
+                }
             } else if (item instanceof Uplink.Vote vote) {
                 vote(peer, vote, frame, nowUs);
             } else if (item instanceof Uplink.Applied applied) {
@@ -106,6 +110,13 @@ final class UplinkItems {
                 peer.tell(peer.item().setIncarnation(incarnation).setSample(MessageTranslator.sample(sample)));
             }
         }
+    }
+
+    /** A stamp is always somewhat old. That can make an event early, and is less than rules allow for in a reading. */
+    private static int doubtMs(Peer peer, Uplink.Sample sample, int delayMs) {
+        boolean isEvent = sample.point() < peer.spec().getPointsCount()
+                && peer.spec().getPoints(sample.point()).getRole() == PointSpec.Role.EVENT;
+        return isEvent || FrameAges.isLate(delayMs) ? delayMs : 0;
     }
 
     private static void sample(Peer peer, Uplink.Sample heard, long nowUs, int mayHaveWaitedMs) {

@@ -139,6 +139,7 @@ final class Briefer {
     /** What to add to a frame for the device, unless it has been told often enough. */
     Optional<Downlink> next(boolean mayRetime, long nowUs) {
         Brief wanted = wanted(nowUs);
+        missed = peer.takeOwedClock() ? 1 : missed;
         long sinceUs = nowUs - toldUs;
         boolean matters = told == null
                 || invitesOtherwise(told, wanted)

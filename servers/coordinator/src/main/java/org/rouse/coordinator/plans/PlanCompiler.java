@@ -45,6 +45,7 @@ import org.rouse.shard.state.InterlockIndex;
 import org.rouse.site.HeartbeatPolicy;
 import org.rouse.site.Mistake;
 import org.rouse.site.Point;
+import org.rouse.site.RuleHomes;
 import org.rouse.site.Site;
 import org.rouse.site.SiteDevice;
 import org.rouse.site.SiteFiles;
@@ -275,8 +276,13 @@ public final class PlanCompiler {
         FarReadings farReadings = new FarReadings(site);
         Set<List<String>> farStoreBags = new HashSet<>();
         Map<String, Set<FarReading>> farByHome = new TreeMap<>();
+        RuleHomes homes = new RuleHomes(site);
+        if (clusterVersion >= 7) {
+            SharedEvents.farTakers(site, homes)
+                    .forEach((home, takers) -> plan(home).addAllFarTakers(takers));
+        }
         for (Rule rule : site.rules()) {
-            String home = RuleHomes.of(rule, site);
+            String home = homes.of(rule);
             plan(home).addRules(RuleText.print(rule));
             farReadings
                     .schedulesOf(rule, home)

@@ -16,6 +16,7 @@ import org.rouse.shard.state.ProofWaits;
 /**
  * Keeps the reports of one session until the leader's {@link Intake} has time for them. Until then they are not logged, and no rule sees them, so
  * they cost next to nothing. All else passes at once: votes, outcomes, faults, and whatever feeds a {@code safety} rule, an alarm or an awaited proof.
+ * So do the reports whose order across devices decides what a rule does with an event.
  *
  * <pre>
  * waiting --its turn, any other word of its device, too long a wait--> read      waiting --the session ends--> told again in the next

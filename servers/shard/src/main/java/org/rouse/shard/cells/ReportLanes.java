@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.rouse.messages.proto.DeviceSpec;
@@ -15,6 +16,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Roster;
 import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Aggregate;
+import org.rouse.rules.Contest;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
@@ -66,6 +68,53 @@ final class ReportLanes {
         writers.keySet().stream().filter(bag -> !plan.owns(bag)).forEach(callingPeople::add);
         unmerged = withWhatFeeds(callingPeople, writers, members);
         rules.forEach(this::keepWhatNoSummaryTells);
+        for (Rule rule : needingTheirOrder(rules)) {
+            rule.when().stream().map(Line::bag).filter(Objects::nonNull).forEach(bag -> {
+                vital.add(bag);
+                unmerged.add(bag);
+            });
+        }
+    }
+
+    /** The rules that judge an event by another device's reports: those that discard early events, and the rivals on different devices. */
+    private List<Rule> needingTheirOrder(Collection<Rule> rules) {
+        List<Rule> found = new ArrayList<>();
+        Map<Contest, List<Rule>> rivals = new HashMap<>();
+        for (Rule rule : rules) {
+            if (rule.firesOnMatches() && !eventSources(rule).isEmpty()) {
+                if (rule.discardsEarlyEvents() && watched(List.of(rule)) > 1) {
+                    found.add(rule);
+                }
+                Contest.of(rule, this::mayBeADevice)
+                        .forEach(contest -> rivals.computeIfAbsent(contest, any -> new ArrayList<>(2))
+                                .add(rule));
+            }
+        }
+        rivals.values().stream()
+                .filter(all -> all.size() > 1 && watched(all) > 1)
+                .forEach(found::addAll);
+        return found;
+    }
+
+    private List<Line> eventSources(Rule rule) {
+        return rule.when().stream()
+                .filter(line -> line instanceof Line.Seek get && get.is(Line.Verb.GET) && mayBeADevice(get.bag()))
+                .toList();
+    }
+
+    private static long watched(List<Rule> rules) {
+        return rules.stream()
+                .flatMap(rule -> rule.when().stream())
+                .map(Line::bag)
+                .filter(Objects::nonNull)
+                .distinct()
+                .count();
+    }
+
+    private boolean mayBeADevice(String bag) {
+        return plan.owns(bag)
+                ? plan.devices().containsKey(bag)
+                : !plan.farStores().contains(bag);
     }
 
     /** A roster with nothing but the lanes of these devices. */

@@ -2,6 +2,7 @@ package org.rouse.shard.firing;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,20 +11,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Names;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.proto.BagChange;
 import org.rouse.shard.proto.CopyPage;
+import org.rouse.shard.proto.EventDate;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Feed;
 import org.rouse.shard.proto.Follow;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.SetOff;
 import org.rouse.shard.state.ClockFacts;
+import org.rouse.shard.state.EventDates;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.ShardBags;
+import org.rouse.tuples.DeviceTupleIds;
 
 /**
  * Lets a {@code when} line read another shard. The rule's home logs that shard's numbered changes, one at a time and
@@ -293,7 +298,17 @@ public final class BagFeeds {
         long takenUs = context.steadyUs();
         boolean isDated = sentUs != 0 && Lists.any(feed.getChangesList(), change -> change.getTakenSteadyUs() != 0);
         RecentWrites.Order order = RecentWrites.Order.LAST;
+        List<BagChange> unloggedDates = new ArrayList<>(0);
         for (BagChange.Builder change : feed.getChangesBuilderList()) {
+            EventDate date = eventDate(feed.getBuilding(), change);
+            if (date != null && change.hasEventDate() && context.clusterVersion() >= EventDates.FIRST_VERSION) {
+                change.setEventDate(date);
+            } else if (date != null) {
+                unloggedDates.add(change.setEventDate(date).build());
+                change.clearEventDate();
+            } else {
+                change.clearEventDate();
+            }
             if (change.getTakenSteadyUs() != 0 && sentUs != 0) {
                 takenUs = sentAtUs(feed.getBuilding(), sentUs) - Math.max(0, sentUs - change.getTakenSteadyUs());
             }
@@ -309,8 +324,33 @@ public final class BagFeeds {
                 .forEach(change -> firings.watermarks.datedLateBy(change.getBag(), change.getMayBeOlderMs(), isDated));
         firings.recentWrites.nextFeedGoes(order);
         context.log().recordAsOf(takenUs, Fact.newBuilder().setFollowed(feed));
+        EventDates dates = context.state().shardBags().eventDates();
+        unloggedDates.forEach(
+                change -> dates.noteUnlogged(change.getBag(), change.getAdded(0).getId(), change.getEventDate()));
         context.agenda().matchNow();
         context.wakeups().signal(feed.getBuilding());
+    }
+
+    /** On this shard's steady clock. An owner before {@link EventDates#FIRST_VERSION} dates only samples, with a rounded doubt. */
+    private @Nullable EventDate eventDate(String building, BagChange.Builder change) {
+        boolean isOfAnOldOwner = context.clusterVersion() < EventDates.FIRST_VERSION
+                && change.getTakenSteadyUs() != 0
+                && change.getAddedCount() == 1
+                && DeviceTupleIds.isSampled(change.getAdded(0).getId());
+        if (!change.hasEventDate() && !isOfAnOldOwner) {
+            return null;
+        }
+        EventDate its = change.getEventDate();
+        Long ownUs =
+                peers.toOwnUs(building, change.hasEventDate() ? its.getLikelySteadyUs() : change.getTakenSteadyUs());
+        long doubtUs = change.hasEventDate() ? its.getDoubtUs() : change.getMayBeOlderMs() * 1_000L;
+        // The offset between the two clocks is the middle of its bounds, so it may be as late as it may be early.
+        return ownUs == null
+                ? null
+                : EventDate.newBuilder()
+                        .setLikelySteadyUs(ownUs)
+                        .setDoubtUs(doubtUs + peers.earlyByUs(building))
+                        .build();
     }
 
     /** On this shard's steady clock. */

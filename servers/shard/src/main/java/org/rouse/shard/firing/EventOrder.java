@@ -1,68 +1,71 @@
 package org.rouse.shard.firing;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
-import org.rouse.messages.proto.HeldUp;
 import org.rouse.messages.proto.Reason;
 import org.rouse.platform.Loop;
-import org.rouse.rules.Expression;
+import org.rouse.rules.Contest;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Resets;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.leading.LeaderContext;
-import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.Progress;
+import org.rouse.shard.state.EventDates;
 import org.rouse.shard.state.Lists;
-import org.rouse.shard.state.SupersededTuples;
-import org.rouse.tuples.Condition;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
-import org.rouse.tuples.IndexedBag;
-import org.rouse.tuples.Pattern;
 
 /**
- * Keeps one device's events in their order across <em>rivals</em>: the rules of one home and priority that take them and command the same output.
+ * Keeps events in their order across <em>rivals</em>: the rules of one home that take events and have a {@link Contest} in common.
  *
- * <p>An event waits for an older one that a rival is due to serve. If that rival has no match, may not fire or has been refused, the
- * event goes ahead, and its commit supersedes the older one. So a start that cannot act neither delays a stop nor follows it.
+ * <p>An event waits for an older one of its own device that a rival is due to serve. It goes ahead if that rival has no match, may not fire,
+ * has been refused, or cannot reach a device that this rule does not need. Its commit then supersedes the older one. So a start that cannot
+ * act neither delays a stop nor follows it.
+ *
+ * <p>It also waits for an older event of another device, but only while nothing stops that event's rule which would not stop this one too.
+ * That is never superseded: beds that share a lamp would lose calls.
  */
 final class EventOrder {
     /** A rival can stop being due without any change to the device's bag. */
     private static final long LOOK_AGAIN_US = 100_000;
 
+    final Set<Contest> contests;
+
     private final Trigger trigger;
     private final LeaderContext context;
 
-    private final Set<Commanded> outputs = new HashSet<>();
+    /** The rules that wait for this one's next result. */
+    private final Set<Trigger> waiters = new LinkedHashSet<>(0);
 
-    /** The rule's firing whose last attempt ended with {@code nok}. */
-    private @Nullable OwedFiring refused;
+    private @Nullable Failure failure;
+
+    /** The rival for which the rule last found that it had to wait. */
+    private @Nullable Trigger heldBy;
 
     private Loop.@Nullable Timer looking;
 
-    private record Commanded(String device, Expression point) {}
+    /** An older event, and its rule. */
+    private record Rival(Trigger trigger, Effect.Take event) {}
 
-    /** An older event's rule, and its device. */
-    private record Rival(Trigger trigger, String device) {}
+    /** What last stopped a firing, and where. */
+    private record Failure(@Nullable OwedFiring firing, Reason reason, String bag) {}
 
     EventOrder(Trigger trigger) {
         this.trigger = trigger;
         context = trigger.context;
-        for (List<Line> course : trigger.taken.isEmpty() ? List.<List<Line>>of() : trigger.rule.courses()) {
-            for (Line line : course) {
-                if (line instanceof Line.Put put && mayBeADevice(put.bag())) {
-                    outputs.add(new Commanded(put.bag(), put.fields().get(0)));
-                }
-            }
-        }
+        contests =
+                Lists.any(trigger.taken, this::mayBeADevice) ? Contest.of(trigger.rule, this::mayBeADevice) : Set.of();
     }
 
     boolean mayBeADevice(String bag) {
@@ -76,9 +79,11 @@ final class EventOrder {
     /** Whether a firing with these effects must not begin yet. The rule is then reviewed again. */
     boolean holdsBack(List<Effect> effects) {
         Rival first = awaited(effects);
+        heldBy = first == null ? null : first.trigger;
         if (first == null) {
             return false;
         }
+        first.trigger.order.waiters.add(trigger);
         if (looking == null) {
             looking = context.agenda().after(LOOK_AGAIN_US, () -> {
                 looking = null;
@@ -87,13 +92,14 @@ final class EventOrder {
         }
         OwedFiring owed = trigger.owed;
         if (owed != null && trigger.foremost() == null) {
+            String device = first.event.bag();
             String why = "an older event goes first, for the rule " + first.trigger.rule.name();
             Blockage.Cause theirs = first.trigger.blockage.state.latest();
-            trigger.blockage.state.stoppedBy(theirs != null ? theirs : new Blockage.Cause(first.device, why));
+            trigger.blockage.state.stoppedBy(theirs != null ? theirs : new Blockage.Cause(device, why));
             if (!owed.isOnRecord()
                     && context.steadyUs() - owed.sinceUs
                             >= trigger.rule.deadline().toNanos() / 1000) {
-                trigger.firings.failures.abort(trigger.rule, Reason.DEADLINE, first.device, why);
+                trigger.firings.failures.abort(trigger.rule, Reason.DEADLINE, device, why);
                 owed.explained();
                 trigger.history().noteAttempt(owed.matchUs);
             }
@@ -109,32 +115,51 @@ final class EventOrder {
 
     void aborted(HomeTransaction firing, Decision decision) {
         if (!firing.wasCancelled()) {
-            refused = decision.getReason() == Reason.NOK ? trigger.owed : null;
+            failure = new Failure(trigger.owed, decision.getReason(), decision.getBag());
         }
+    }
+
+    /** A firing has ended, after the rule's own review has been put on the agenda. */
+    void wakeWaiters() {
+        waiters.forEach(trigger.firings::review);
+        waiters.clear();
     }
 
     /** Gives up the rivals' events that are older than these, in the same entry as the commit. */
     void committed(List<Effect.Take> events) {
-        if (outputs.isEmpty() || context.clusterVersion() < Resets.CLUSTER_VERSION) {
+        if (contests.isEmpty() || context.clusterVersion() < Resets.CLUSTER_VERSION) {
             return;
         }
         for (Effect.Take event : events) {
             for (Trigger other : trigger.firings.takersOf(event.bag())) {
                 List<Entry> passed = isRival(other) ? passedOver(other, event) : List.of();
                 if (!passed.isEmpty()) {
-                    passOver(event.bag(), passed, false);
-                    String why = "a newer event has been served first, by the rule " + trigger.rule.name();
-                    other.cancel(why);
-                    trigger.firings.failures.abort(other.rule, Reason.SUPERSEDED, event.bag(), why);
-                    trigger.firings.takersOf(event.bag()).forEach(trigger.firings::review);
+                    supersede(other, event.bag(), passed);
                 }
             }
         }
     }
 
+    /** They are hidden from this rule too, which must not serve them after the newer one either. */
+    private void supersede(Trigger rival, String device, List<Entry> events) {
+        for (Entry event : events) {
+            if (trigger.hidden.isWanted(device, event)) {
+                trigger.hidden.hide(device, event, false, "");
+            }
+            rival.hidden.hide(device, event, false, "");
+        }
+        String why = "a newer event has been served first, by the rule " + trigger.rule.name();
+        rival.cancel(why);
+        trigger.firings.failures.abort(rival.rule, Reason.SUPERSEDED, device, why);
+        if (rival.rule.priority() == Priority.SAFETY) {
+            trigger.firings.failures.cannotAct(rival.rule, why);
+        }
+        trigger.firings.takersOf(device).forEach(trigger.firings::review);
+    }
+
     /** Only a firing that takes several events can close a circle of waits. It does not wait for a rival that waits for it. */
     private @Nullable Rival awaited(List<Effect> effects) {
-        List<Effect.Take> events = outputs.isEmpty() ? List.of() : MatchTimeline.eventsIn(effects);
+        List<Effect.Take> events = contests.isEmpty() ? List.of() : MatchTimeline.eventsIn(effects);
         return findOlder(events, rival -> events.size() == 1 || !rival.order.waitsFor(trigger, new HashSet<>()));
     }
 
@@ -146,18 +171,29 @@ final class EventOrder {
 
     /** The first such rival that is due to serve an event older than one of these. */
     private @Nullable Rival findOlder(List<Effect.Take> events, Predicate<Trigger> counts) {
-        for (Effect.Take event : events) {
-            for (Trigger other : trigger.firings.takersOf(event.bag())) {
-                if (isRival(other)
-                        && other.order.isGettingOn()
-                        && other.order.nextEvents().stream()
-                                .anyMatch(its -> its.bag().equals(event.bag()) && isOlder(its.entry(), event))
-                        && counts.test(other)) {
-                    return new Rival(other, event.bag());
+        for (Contest contest : events.isEmpty() ? Set.<Contest>of() : contests) {
+            for (Trigger other :
+                    mayBeADevice(contest.device()) ? trigger.firings.rivalsIn(contest) : List.<Trigger>of()) {
+                for (Effect.Take its : other.equals(trigger) || !other.order.mayFireBefore(trigger)
+                        ? List.<Effect.Take>of()
+                        : other.order.nextEvents()) {
+                    if (Lists.any(events, event -> goesBefore(other, its, event)) && counts.test(other)) {
+                        return new Rival(other, its);
+                    }
                 }
             }
         }
         return null;
+    }
+
+    private boolean goesBefore(Trigger rival, Effect.Take its, Effect.Take event) {
+        if (its.bag().equals(event.bag())) {
+            return isOlder(its.entry(), event) && !rival.order.isStuckFor(trigger);
+        }
+        EventDates dates = context.state().shardBags().eventDates();
+        return dates.likelyUs(its.bag(), its.entry().id())
+                        < dates.likelyUs(event.bag(), event.entry().id())
+                && rival.order.isOnItsWayFor(trigger, new HashSet<>());
     }
 
     private List<Effect.Take> nextEvents() {
@@ -168,72 +204,78 @@ final class EventOrder {
     /** A rule can outlive a plan that did not say what its far bags are. */
     private boolean isRival(Trigger other) {
         return !other.equals(trigger)
-                && other.rule.priority() == trigger.rule.priority()
-                && outputs.stream()
-                        .anyMatch(output -> other.order.outputs.contains(output) && mayBeADevice(output.device));
+                && contests.stream()
+                        .anyMatch(contest -> other.order.contests.contains(contest) && mayBeADevice(contest.device()));
     }
 
-    /** Whether only devices or other transactions keep the rule from serving a match. */
-    private boolean isGettingOn() {
-        OwedFiring owed = trigger.owed;
-
-        return (owed == null ? trigger.dwellUs() == 0 : !owed.equals(refused))
+    /** Whether only devices or other transactions keep it from serving a match. Most rivals on other devices have none, and are not searched. */
+    private boolean mayFireBefore(Trigger newer) {
+        boolean mayHaveAMatch = trigger.due != null || !Collections.disjoint(trigger.taken, newer.taken);
+        return (trigger.owed != null || (mayHaveAMatch && trigger.dwellUs() == 0))
                 && !trigger.inputs.lackOne()
                 && trigger.stops.disabled() == null
                 && trigger.logged().restLeftUs(trigger.rule, context.steadyUs()) == 0;
     }
 
-    /** Those that some rule without such an output is due to take are left to it. */
+    /** Whether a newer event of the same device, for that rule, supersedes the one that this rule is due to serve. */
+    private boolean isStuckFor(Trigger newer) {
+        Failure last = lastFailure();
+        return last != null
+                && (last.reason == Reason.NOK || (last.reason == Reason.UNREACHABLE && !newer.order.needs(last.bag)));
+    }
+
+    /** Whether it lacks nothing but time, or what the newer rule lacks too. */
+    private boolean isOnItsWayFor(Trigger newer, Set<Trigger> asked) {
+        HomeTransaction firing = trigger.foremost();
+        Progress hindrance = firing == null ? null : firing.hindrance();
+        Failure last = lastFailure();
+        if (trigger.wasHeld || (last != null && !isShared(last.reason, last.bag, newer))) {
+            return false;
+        }
+        if (firing != null) {
+            return hindrance == null || isShared(hindrance.getReason(), hindrance.getBag(), newer);
+        }
+        if (heldBy != null && !heldBy.equals(newer) && heldBy.owed != null) {
+            return asked.add(trigger) && heldBy.order.isOnItsWayFor(newer, asked);
+        }
+        return trigger.due != null || last != null || context.intake().isLimited();
+    }
+
+    private boolean isShared(Reason reason, String bag, Trigger newer) {
+        return reason == Reason.OVERLOAD
+                || (reason == Reason.DEADLINE && context.intake().isLimited())
+                || (reason != Reason.NOK && newer.order.needs(bag));
+    }
+
+    /** Of the firing that is due. One that is waiting for a device which does not answer need not wait out its deadline first. */
+    private @Nullable Failure lastFailure() {
+        HomeTransaction firing = trigger.foremost();
+        Progress hindrance = firing == null ? null : firing.hindrance();
+        if (hindrance != null && hindrance.getReason() == Reason.UNREACHABLE) {
+            failure = new Failure(trigger.owed, Reason.UNREACHABLE, hindrance.getBag());
+        }
+        return failure != null && trigger.owed != null && trigger.owed.equals(failure.firing) ? failure : null;
+    }
+
+    /** Whether no firing of the rule can commit without that bag. */
+    private boolean needs(String bag) {
+        Predicate<Line> asksIt =
+                line -> bag.equals(line.bag()) && line.stage() == 0 && !(line instanceof Line.Put put && put.ifAble());
+        return Lists.any(trigger.rule.when(), asksIt)
+                || trigger.rule.courses().stream().allMatch(course -> Lists.any(course, asksIt));
+    }
+
     private List<Entry> passedOver(Trigger rival, Effect.Take served) {
         List<Entry> passed = new ArrayList<>(0);
         for (Entry entry : context.state().shardBags().entries(served.bag())) {
             if (isOlder(entry, served)
-                    && takes(rival, served.bag(), entry)
-                    && !trigger.superseded().contain(served.bag(), entry)
+                    && rival.hidden.isWanted(served.bag(), entry)
                     && trigger.firings.takersOf(served.bag()).stream()
-                            .noneMatch(other -> other.inputs.gone.contains(new Effect.Take(served.bag(), entry))
-                                    || (!other.equals(trigger)
-                                            && !isRival(other)
-                                            && other.owed != null
-                                            && takes(other, served.bag(), entry)))) {
+                            .noneMatch(other -> other.inputs.gone.contains(new Effect.Take(served.bag(), entry)))) {
                 passed.add(entry);
             }
         }
         return passed;
-    }
-
-    /** Hides the events from this rule. Unless they are left to others, it hides them from all, and they are taken off their device. */
-    void passOver(String device, List<Entry> events, boolean areLeftToOthers) {
-        HeldUp.Builder held = HeldUp.newBuilder().setRule(trigger.id).setWhy("newer events have been served");
-        HeldUp before = trigger.logged().heldUp();
-        for (HeldUp.Queue queue : before == null ? List.<HeldUp.Queue>of() : before.getSupersededList()) {
-            IndexedBag bag = context.state().shardBags().bag(queue.getBag());
-            SupersededTuples hidden = new SupersededTuples(List.of(queue));
-            if (bag == null || Lists.any(bag.copyOfEntries(), entry -> hidden.contain(queue.getBag(), entry))) {
-                held.addSuperseded(queue);
-            }
-        }
-        for (Entry event : events) {
-            Pattern exact = new Pattern(
-                    event.tuple().fields().stream().map(Condition::equalTo).toList());
-            held.addSupersededBuilder()
-                    .setBag(device)
-                    .setNewestId(event.id())
-                    .addAllPattern(Protos.data(exact))
-                    .setLeftToOthers(areLeftToOthers);
-        }
-        context.log().record(Fact.newBuilder().setHeldUp(held));
-    }
-
-    static boolean takes(Trigger taker, String device, Entry event) {
-        return taker.rule.when().stream()
-                .anyMatch(line -> line instanceof Line.Seek seek
-                        && seek.verb() == Line.Verb.GET
-                        && seek.bag().equals(device)
-                        && new Pattern(seek.fields().stream()
-                                        .map(Line.Field::condition)
-                                        .toList())
-                                .fits(event.tuple()));
     }
 
     /** The ids of a device's samples count downward. */

@@ -7,6 +7,7 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
+import org.rouse.rules.EarlyEvents;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Priority;
@@ -74,6 +75,20 @@ public final class FailureLog {
         }
         if (callsAPerson(rule)) {
             alarm("missed", rule, subject(rule) + " may have missed a match: " + why);
+        }
+    }
+
+    /** @param mayHaveCounted whether the event may not have been early at all */
+    void discarded(Rule rule, String device, String why, boolean mayHaveCounted) {
+        abort(rule, Reason.DISCARDED, device, why);
+        if (rule.earlyEvents() == EarlyEvents.UNSAID) {
+            alarm(
+                    "missed",
+                    rule,
+                    why + "; write '" + EarlyEvents.DISCARD.line() + "' or '" + EarlyEvents.KEEP.line()
+                            + "' in the rule");
+        } else if (mayHaveCounted) {
+            alarm("missed", rule, why);
         }
     }
 

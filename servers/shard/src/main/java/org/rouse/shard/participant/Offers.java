@@ -100,7 +100,15 @@ final class Offers {
             return false;
         }
         long ageUs = context.steadyUs() - found.heardUs + found.offer.getAgeMs() * 1000;
-        return claim.senses ? ageUs <= OLDEST_US && state.loggedSample() == sample : effect instanceof Effect.Take;
+        return claim.senses
+                ? ageUs <= OLDEST_US && state.loggedSample() == sample
+                : effect instanceof Effect.Take take && outlastsADelay(state, take, found.offer);
+    }
+
+    /** The event may be older than its date by as much as its offer is old. If it may then have expired, its device is asked. */
+    private boolean outlastsADelay(DeviceState state, Effect.Take event, Offer offer) {
+        Long expiresUs = state.expiries().get(event.entry().id());
+        return expiresUs == null || expiresUs - context.steadyUs() > offer.getAgeMs() * 1000;
     }
 
     /** Takes such an offer as the part's vote. */

@@ -15,6 +15,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.proto.EventDate;
 import org.rouse.shard.proto.Expired;
 import org.rouse.shard.proto.Fitting;
 import org.rouse.shard.proto.HeardInPause;
@@ -212,12 +213,31 @@ final class DeviceFacts {
                 && requireNonNull(state.shardBags.bag(name)).size() >= MOST_TUPLES) {
             device.overflows++;
         } else if (point.getRole() == PointSpec.Role.EVENT) {
-            state.shardBags.add(name, entry);
+            addEvent(state, name, entry, dateOf(device, sample));
             if (point.getExpiresMs() > 0) {
                 device.expiries.put(
                         entry.id(), device.sampledUs + (point.getExpiresMs() - sample.getUnsureMs()) * 1000);
             }
         }
+    }
+
+    /** With every doubt, however small. */
+    private static EventDate dateOf(DeviceState device, Sample sample) {
+        long likelyUs = device.sampledUs - Integer.toUnsignedLong(sample.getMadeEarlierMs()) * 1_000;
+        long outageUs = device.looselyDated ? device.outageUs : 0;
+        return EventDate.newBuilder()
+                .setLikelySteadyUs(likelyUs)
+                .setDoubtUs(outageUs + Math.max(sample.getMayBeOlderMs(), sample.getUnsureMs()) * 1_000L)
+                .build();
+    }
+
+    private static void addEvent(ShardState state, String name, Entry event, EventDate date) {
+        boolean isStored = state.factVersion >= EventDates.FIRST_VERSION;
+        if (isStored) {
+            state.shardBags.feed().dateEvent(date);
+        }
+        state.shardBags.add(name, event);
+        state.shardBags.eventDates().note(name, event.id(), date, isStored);
     }
 
     static void expire(ShardState state, Expired expired) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rouse.shard.proto.BagChange;
+import org.rouse.shard.proto.EventDate;
 import org.rouse.shard.proto.StateImage;
 
 /**
@@ -22,6 +23,7 @@ public final class FeedLog {
     private long keptBytes;
     private long takenUs;
     private int mayBeOlderMs;
+    private @Nullable EventDate eventDate;
     private boolean comesLate;
     private boolean isUndated;
     /** The cursor of each bag's last change that no new epoch or restore made. */
@@ -53,6 +55,9 @@ public final class FeedLog {
     }
 
     void add(String bag, BagChange.Builder change) {
+        if (eventDate != null && change.getAddedCount() > 0) {
+            change.setEventDate(eventDate);
+        }
         keep(change.setCursor(cursor + 1)
                 .setBag(bag)
                 .setTakenSteadyUs(takenUs)
@@ -72,6 +77,11 @@ public final class FeedLog {
         mayBeOlderMs = byMs;
     }
 
+    /** The sample of this fact is an event. */
+    void dateEvent(EventDate date) {
+        eventDate = date;
+    }
+
     /** The commit of this fact may have been decided before changes that the feed already has. */
     void comesLate(boolean undated) {
         comesLate = true;
@@ -83,6 +93,7 @@ public final class FeedLog {
         isUndated = false;
         takenUs = 0;
         mayBeOlderMs = 0;
+        eventDate = null;
         if (changes.isEmpty() || changes.getLast().getCursor() <= cursor) {
             return;
         }

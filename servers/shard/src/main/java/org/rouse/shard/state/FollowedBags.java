@@ -108,6 +108,11 @@ public final class FollowedBags {
         change.getRemovedList().forEach(id -> state.shardBags.remove(bag, id));
         if (!isUnfinished(bag)) {
             add(bag, change.getAddedList());
+            if (change.hasEventDate()) {
+                change.getAddedList()
+                        .forEach(event ->
+                                state.shardBags.eventDates().note(bag, event.getId(), change.getEventDate(), true));
+            }
         }
     }
 

@@ -46,6 +46,7 @@ final class Installation {
                 .removeIf(bag -> plan.owns(bag)
                         ? old.stores().contains(bag) != plan.stores().contains(bag)
                         : !plan.imports(bag));
+        state.shardBags.eventDates().keepOnly(state.shardBags.bags.keySet());
         List.of(Names.CLOCK, Names.ALARMS, plan.health())
                 .forEach(bag -> state.shardBags.bags.putIfAbsent(bag, new IndexedBag()));
         for (StoreBagSpec bag : plan.source().getBagsList()) {

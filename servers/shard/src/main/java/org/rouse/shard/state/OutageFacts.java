@@ -16,12 +16,14 @@ final class OutageFacts {
         DeviceFacts.noteOutage(state, tookOver);
         if (tookOver.getMayHaveLostUs() > 0) {
             DeviceFacts.ageEvents(state, Age.exactly(tookOver.getMayHaveLostUs()));
+            state.shardBags.eventDates().age(Age.atMost(tookOver.getMayHaveLostUs()));
         }
         if (!tookOver.getAfterOutage()) {
             return;
         }
         StageTimings.noteOutage(state);
         Age missed = tookOver.hasOutageByDateUs() ? Age.exactly(tookOver.getOutageByDateUs()) : Age.UNKNOWN;
+        state.shardBags.eventDates().age(Age.atLeast(missed.leastUs()));
         state.rules.changeAll(
                 rule -> rule.noteOutage(state.factVersion >= 5 ? missed.leastUs() : 0, state.factVersion));
         if (state.factVersion >= 5) {

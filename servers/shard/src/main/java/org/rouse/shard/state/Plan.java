@@ -13,9 +13,11 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.FarReading;
+import org.rouse.messages.proto.FarTakers;
 import org.rouse.messages.proto.LetInputs;
 import org.rouse.messages.proto.LimitSpec;
 import org.rouse.messages.proto.PointSpec;
@@ -44,6 +46,7 @@ public final class Plan implements AlarmNumbers.Sources {
     private final Set<String> stores;
     private final Map<String, Derivation> farSchedules = new HashMap<>();
     private final Set<String> farStores;
+    private final Map<String, FarTakers> farTakers = new HashMap<>();
     private final Set<String> exported;
     private final Set<String> watchedAcrossBuildings;
     private final Set<String> farAlternatives = new HashSet<>();
@@ -97,6 +100,7 @@ public final class Plan implements AlarmNumbers.Sources {
         source.getFarSchedulesList()
                 .forEach(bag -> farSchedules.put(bag.getName(), Derivations.read(bag.getDerivation())));
         farStores = Set.copyOf(source.getFarStoreBagsList());
+        source.getFarTakersList().forEach(takers -> farTakers.put(takers.getDevice(), takers));
         letInputs = source.getLetInputsList().stream()
                 .collect(Collectors.toMap(LetInputs::getRule, LetInputs::getVariablesList));
         source.getAlarmNumbersList()
@@ -177,6 +181,15 @@ public final class Plan implements AlarmNumbers.Sources {
     /** The name of this building's share of the bag {@code health}. */
     public String health() {
         return health;
+    }
+
+    /** Whether a rule of another building may take this event. If the plan does not say, any that follows or owns the device may. */
+    public boolean mayBeTakenElsewhere(String device, Tuple event) {
+        FarTakers takers = farTakers.get(device);
+        return takers == null
+                ? imports(device) || exported.contains(device)
+                : Lists.any(takers.getGetsList(), get -> Protos.pattern(get.getPatternList())
+                        .fits(event));
     }
 
     public List<String> letInputs(Rule rule) {

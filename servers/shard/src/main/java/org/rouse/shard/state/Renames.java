@@ -73,6 +73,7 @@ final class Renames {
         state.devices.putAll(devices);
         HealthFacts.putAll(state, health, Installation.firstId(plan, 0));
         state.shardBags.bags.putAll(bags);
+        state.shardBags.eventDates().rename(renames);
         if (state.factVersion < 3) {
             bags.keySet().stream().filter(old.exported()::contains).forEach(state::feedWhole);
         }

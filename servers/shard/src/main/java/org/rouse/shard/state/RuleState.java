@@ -8,6 +8,7 @@ import org.rouse.messages.proto.BuildingImage;
 import org.rouse.messages.proto.HeldUp;
 import org.rouse.rules.Resets;
 import org.rouse.rules.Rule;
+import org.rouse.shard.proto.Admitted;
 import org.rouse.shard.proto.Cascade;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.proto.Moment;
@@ -44,6 +45,9 @@ public final class RuleState {
 
     @Nullable
     HeldUp heldUp;
+
+    @Nullable
+    Admitted admitted;
 
     boolean hasJustArrived;
 
@@ -99,6 +103,11 @@ public final class RuleState {
         return heldUp;
     }
 
+    /** The events that counted for it when the last of them came. Some may have gone, or been discarded, since. */
+    public Admitted admitted() {
+        return admitted == null ? Admitted.getDefaultInstance() : admitted;
+    }
+
     /** Whether it is a {@code safety} rule that has not fired since it came from another home, which may have gone on running it. */
     public boolean hasJustArrived() {
         return hasJustArrived;
@@ -111,6 +120,7 @@ public final class RuleState {
                 && moment == null
                 && cascade == null
                 && heldUp == null
+                && admitted == null
                 && !hasJustArrived;
     }
 
@@ -120,6 +130,7 @@ public final class RuleState {
         Optional.ofNullable(moment).ifPresent(image::addMoments);
         Optional.ofNullable(cascade).ifPresent(image::addCascades);
         Optional.ofNullable(heldUp).ifPresent(image::addHeldUp);
+        Optional.ofNullable(admitted).ifPresent(image::addAdmitted);
         if (restingSinceUs != null) {
             image.addRestsBuilder().setRule(id).setSinceSteadyUs(restingSinceUs);
         }
@@ -154,6 +165,7 @@ public final class RuleState {
         mark = null;
         past = null;
         heldUp = null;
+        admitted = null;
     }
 
     void restore(BuildingImage.Fired fired, long steadyUs) {
@@ -195,6 +207,11 @@ public final class RuleState {
             moved.getEventDatesBuilderList().forEach(event -> event.setBag(newBag.apply(event.getBag())));
             heir.heldUp = moved.build();
         }
+        if (admitted != null) {
+            Admitted.Builder moved = admitted.toBuilder().setRule(newId);
+            moved.getEventsBuilderList().forEach(event -> event.setBag(newBag.apply(event.getBag())));
+            heir.admitted = moved.build();
+        }
         return heir;
     }
 
@@ -221,6 +238,9 @@ public final class RuleState {
     /** The steady clock has missed at least so long. The next leader still owes the verdicts that were waiting in the past. */
     void noteOutage(long missedUs, int factVersion) {
         heldUp = heldUp == null ? null : shifted(heldUp, -missedUs);
+        admitted = admitted == null
+                ? null
+                : admitted.toBuilder().setCrossedOutage(true).build();
         past = past == null || factVersion < 4
                 ? null
                 : new LoggedPast(past.whole().toBuilder().setBeforeOutage(true).build(), null);
@@ -234,6 +254,7 @@ public final class RuleState {
 
     /** A pause has ended. The rule has not followed its bags, so its match may have ended and begun again unseen. */
     void resume(long steadyUs, int factVersion) {
+        admitted = null;
         if (mark == null) {
             return;
         }

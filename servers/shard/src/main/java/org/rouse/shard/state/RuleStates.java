@@ -19,6 +19,7 @@ import org.rouse.messages.proto.RuleProgress;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
+import org.rouse.shard.proto.Admitted;
 import org.rouse.shard.proto.Cascade;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Mark;
@@ -88,6 +89,10 @@ public final class RuleStates {
         change(
                 held.getRule(),
                 rule -> rule.heldUp = held.hasSinceSteadyUs() || !held.getWhy().isEmpty() ? held : null);
+    }
+
+    void note(Admitted admitted) {
+        change(admitted.getRule(), rule -> rule.admitted = admitted.getEventsCount() == 0 ? null : admitted);
     }
 
     boolean anyMoment(Predicate<Moment> kind) {
@@ -164,6 +169,7 @@ public final class RuleStates {
         image.getMomentsList().forEach(this::note);
         image.getCascadesList().forEach(this::note);
         image.getHeldUpList().forEach(this::note);
+        image.getAdmittedList().forEach(this::note);
         image.getRestsList().forEach(rest -> rest(rest.getRule(), rest.getSinceSteadyUs()));
         image.getArrivedRulesList().forEach(id -> change(id, rule -> rule.hasJustArrived = true));
     }

@@ -37,6 +37,7 @@ public final class ShardBags implements Bags {
 
     final BagMap<IndexedBag> bags = new BagMap<>();
     private final FeedLog feed = new FeedLog();
+    private final EventDates eventDates = new EventDates();
 
     private long heapBytes = UNWEIGHED;
     private long allGaps;
@@ -169,12 +170,17 @@ public final class ShardBags implements Bags {
         return feed;
     }
 
+    public EventDates eventDates() {
+        return eventDates;
+    }
+
     /** Makes the bag, or empties it. */
     void reset(String name) {
         if (exported.contains(name)) {
             entries(name).forEach(entry -> remove(name, entry.id()));
         }
         bags.put(name, new IndexedBag());
+        eventDates.forget(name);
         weighAgain();
         changed.add(name);
     }
@@ -207,6 +213,8 @@ public final class ShardBags implements Bags {
             grow(-removed.tuple().heapBytes());
             if (!DeviceTupleIds.isSampled(id)) {
                 written.add(new Effect.Take(name, removed));
+            } else {
+                eventDates.forget(name, id);
             }
             changed.add(name);
             if (exported.contains(name)) {

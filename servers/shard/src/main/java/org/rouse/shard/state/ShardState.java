@@ -133,6 +133,7 @@ public final class ShardState {
             case RECALLED -> DeviceFacts.recall(this, fact.getRecalled());
             case LOOKED_BACK -> rules.note(fact.getLookedBack());
             case HELD_UP -> rules.note(fact.getHeldUp());
+            case ADMITTED -> rules.note(fact.getAdmitted());
             case MARKED -> rules.note(fact.getMarked());
             case RESTED -> rules.note(fact.getRested());
             case BEGUN -> undecided.put(fact.getBegun().getAttempt().getTxn(), fact.getBegun());

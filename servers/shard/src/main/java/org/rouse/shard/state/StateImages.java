@@ -47,6 +47,7 @@ public final class StateImages {
             image.setRoll(state.tokens);
         }
         state.shardBags.feed().writeTo(image);
+        state.shardBags.eventDates().writeTo(image);
         image.addAllUntoldGaps(state.shardBags.untoldGaps);
         state.takenAbroad.writeTo(image);
         state.copies.writeTo(image);
@@ -71,6 +72,7 @@ public final class StateImages {
         ShardState state = new ShardState();
         state.adopt(plan);
         state.shardBags.feed().readFrom(image);
+        state.shardBags.eventDates().readFrom(image);
         state.shardBags.untoldGaps.addAll(image.getUntoldGapsList());
         state.committed = image.getCommitted();
         state.aborted = image.getAborted();

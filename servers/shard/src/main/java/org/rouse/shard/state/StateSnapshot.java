@@ -27,6 +27,7 @@ public final class StateSnapshot {
     private final Named<DeviceState> devices;
     private final Named<List<Entry>> bags;
     private final Named<OperatorNotes.Change> changes;
+    private final EventDates eventDates = new EventDates();
 
     private record Named<T>(List<String> names, List<T> values) {
         static <S, T> Named<T> of(Map<String, S> map, Predicate<String> wanted, Function<S, T> copy) {
@@ -57,6 +58,7 @@ public final class StateSnapshot {
         devices = Named.of(state.devices, name -> true, DeviceState::new);
         bags = Named.of(state.shardBags.bags, wantedBags, IndexedBag::copyOfEntries);
         changes = Named.of(state.notes.changes, bag -> true, UnaryOperator.identity());
+        eventDates.addAll(state.shardBags.eventDates());
     }
 
     /** A {@link StateImage}, written an item at a time so that it is never all in the heap as messages. */
@@ -92,6 +94,7 @@ public final class StateSnapshot {
         ShardState state = StateImages.restore(plan, rest);
         devices.forEach((name, device) -> StateImages.add(state, name, device));
         changes.forEach(state.notes.changes::put);
+        state.shardBags.eventDates().addAll(eventDates);
         bags.forEach((name, entries) -> {
             IndexedBag bag = new IndexedBag();
             entries.forEach(bag::add);

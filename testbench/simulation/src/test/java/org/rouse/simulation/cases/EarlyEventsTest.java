@@ -255,7 +255,7 @@ class EarlyEventsTest {
                 .fault("at: 3s, do: jam, target: device a/lamp, for: 80s")
                 .fault("at: 3s, do: jam, target: device a/fan, for: 80s")
                 .sample(5_000, "a/panel", 1, "")
-                .fault("at: 6s, do: kill, target: leader a, for: 5s")
+                .fault("at: 6s, do: kill, target: device b/smoke, for: 5s")
                 .play(120);
 
         assertThat(played.attempts("reset")).anyMatch(attempt -> attempt.discarded());

@@ -1,0 +1,145 @@
+package org.rouse.simulation.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.simulation.cases.HeldOutputTest.lines;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A start and a stop of one pump take effect in their order, and a start that is stuck delays no stop. */
+class RivalEventsTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aLeaderWithoutTimeKeepsTwoButtonsInOrder() {
+        Played played = pump("a/start", "a/stop", "", "")
+                .at(4_000, campus -> campus.withholdReports(true))
+                .sample(5_000, "a/start", 1, "")
+                .sample(8_000, "a/stop", 0, "")
+                .at(10_000, campus -> campus.withholdReports(false))
+                .play(30);
+
+        assertThat(played.moves("a/pump")).containsExactly(1L, 0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {9, 12, 15, 18, 21})
+    void twoButtonsKeepTheirOrderWhileThePumpIsAway(int awayS) {
+        Played played = pump("a/start", "a/stop", "", "")
+                .fault("at: 4s, do: jam, target: device a/pump, for: " + awayS + "s")
+                .sample(5_000, "a/start", 1, "")
+                .sample(8_000, "a/stop", 0, "")
+                .play(60);
+
+        assertThat(played.moves("a/pump")).containsExactly(1L, 0L);
+    }
+
+    @Test
+    void anotherButtonsFailingRuleDelaysNothingAndIsNotSuperseded() {
+        Played played = pump("a/start", "a/stop", "", "put a/lamp ('v', 1);")
+                .fault("at: 2s, do: kill, target: device a/lamp, for: 30s")
+                .sample(5_000, "a/start", 1, "")
+                .sample(15_000, "a/stop", 0, "")
+                .play(60);
+
+        assertThat(played.commits("stop")).singleElement().matches(stop -> stop.decidedUs() < 16_000_000);
+        assertThat(played.commits("start")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "deadline 25s;"})
+    void aStopSupersedesAStartThatCannotReachItsLamp(String option) {
+        Played played = pump("a/switch", "a/switch", option, "put a/lamp ('v', 1);")
+                .fault("at: 2s, do: kill, target: device a/lamp, for: 30s")
+                .sample(5_000, "a/switch", 1, "")
+                .sample(5_300, "a/switch", 0, "")
+                .play(60);
+
+        assertThat(played.commits("stop")).singleElement().matches(stop -> stop.decidedUs() < 15_000_000);
+        assertThat(stories(played, "start")).contains("superseded").doesNotContain("committed");
+    }
+
+    @Test
+    void aStopWaitsForAStartThatCannotReachTheirPump() {
+        Played played = pump("a/switch", "a/switch", "", "")
+                .fault("at: 2s, do: jam, target: device a/pump, for: 20s")
+                .sample(5_000, "a/switch", 1, "")
+                .sample(5_300, "a/switch", 0, "")
+                .play(60);
+
+        assertThat(played.moves("a/pump")).containsExactly(1L, 0L);
+    }
+
+    @Test
+    void aSupersededSafetyEventCallsAPerson() {
+        Stage stage = devices()
+                .rules(lines("rule start; priority safety; keep early events; when; get a/switch ('v', 1);"
+                        + " rd a/permit ('v', 1); do; hold a/pump ('v', 1) as duty; end"))
+                .rules(lines("rule stop; priority safety; when; get a/switch ('v', 0); do;"
+                        + " hold a/pump ('v', 0) as duty; end"))
+                .sample(5_000, "a/switch", 1, "")
+                .sample(7_000, "a/switch", 0, "");
+        var alarms = stage.alarmsAt(15_000);
+
+        stage.play(20);
+
+        assertThat(alarms.join()).contains("missed start");
+    }
+
+    @Test
+    void anOvertakenStartIsLeftOnlyToTheRuleThatIsNoRival() {
+        Played played = permitted("")
+                .rules(lines("rule note; when; get a/switch ('v', 1); do; put a/lamp ('v', 1); end"))
+                .fault("at: 2s, do: kill, target: device a/lamp, for: 25s")
+                .play(60);
+
+        assertThat(stories(played, "start")).containsExactly("superseded");
+        assertThat(played.moves("a/lamp")).containsExactly(1L);
+    }
+
+    @Test
+    void aStartThatCountsInAnotherBuildingIsSupersededToo() {
+        Played played = permitted("get b/starts ('n', ?n); put b/starts ('n', ?n + 1);")
+                .actuators("b/lamp")
+                .rules(lines("bag b/starts holds ('n', 0)"))
+                .play(30);
+
+        assertThat(stories(played, "start")).containsExactly("superseded");
+    }
+
+    /** The start lacks its permit until after the stop. */
+    private Stage permitted(String more) {
+        return devices()
+                .rules(lines("rule start; when; get a/switch ('v', 1); rd a/permit ('v', 1); do; put a/pump ('v', 1); "
+                        + more + " end"))
+                .rules(lines("rule stop; when; get a/switch ('v', 0); do; put a/pump ('v', 0); end"))
+                .sample(5_000, "a/switch", 1, "")
+                .sample(12_000, "a/switch", 0, "")
+                .sample(16_000, "a/permit", 1, "");
+    }
+
+    private Stage pump(String start, String stop, String option, String more) {
+        return devices()
+                .rules(lines("rule stop; when; get " + stop + " ('v', 0); do; put a/pump ('v', 0); end"))
+                .rules(lines("rule start; " + option + " when; get " + start + " ('v', 1); do; put a/pump ('v', 1); "
+                        + more + " end"));
+    }
+
+    private Stage devices() {
+        return new Stage(folder)
+                .eventLasting("a/switch", 60)
+                .eventLasting("a/stop", 60)
+                .eventLasting("a/start", 60)
+                .device("a/permit", "sensor", "0")
+                .actuators("a/pump", "a/lamp");
+    }
+
+    private static List<String> stories(Played played, String rule) {
+        return played.attempts(rule).stream().map(Played::story).toList();
+    }
+}
