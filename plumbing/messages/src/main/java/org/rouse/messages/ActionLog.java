@@ -15,6 +15,9 @@ public final class ActionLog {
     /** The detail of the first action of a cluster that takes the place of a lost one, whose history went with it. */
     public static final String AFTER_A_LOST_CLUSTER = "making the shards for a restore";
 
+    /** The verb of an order that found nothing to do. It is kept only so that a repeat does nothing either, and is never shown. */
+    public static final String IDLE = "idle";
+
     private static final int LONGEST_TEXT = 500;
 
     private final ArrayDeque<Action> kept = new ArrayDeque<>();
@@ -93,7 +96,8 @@ public final class ActionLog {
     }
 
     private static boolean isWanted(Action action, Recall recall) {
-        return action.getAtUs() >= recall.getSinceUs()
+        return !action.getVerb().equals(IDLE)
+                && action.getAtUs() >= recall.getSinceUs()
                 && (recall.getUntilUs() == 0 || action.getAtUs() <= recall.getUntilUs())
                 && concerns(action, recall.getName());
     }

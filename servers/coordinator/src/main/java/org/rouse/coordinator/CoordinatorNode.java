@@ -507,7 +507,8 @@ public final class CoordinatorNode implements Coordinator {
                         .setBy(by)
                         .setWhy(reason.get())
                         .setCoordinator(name())
-                        .build());
+                        .build(),
+                orderKey);
     }
 
     @Override

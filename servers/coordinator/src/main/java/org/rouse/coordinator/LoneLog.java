@@ -2,7 +2,9 @@ package org.rouse.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.peers.DiskPast;
 import org.rouse.messages.proto.LogPlace;
@@ -20,6 +22,7 @@ final class LoneLog {
     private final long life;
     private final Loop loop;
     private final Group.Node node;
+    private final Set<OrderKey> words = new HashSet<>();
     private boolean isLeading;
     private boolean isAlone;
     private boolean isBeginningAnEpoch;
@@ -49,6 +52,11 @@ final class LoneLog {
     /** Whether it is accused, and did not begin to lead with a new epoch. */
     boolean leadsAgainstAWitness() {
         return !isBeginningAnEpoch && !node.past().accusationOf(building).isEmpty();
+    }
+
+    /** A repeat of an operator's word must not overrule a witness that has spoken since. Only on the node's first loop. */
+    boolean isFirstTryOf(OrderKey word) {
+        return word.equals(OrderKey.NONE) || words.add(word);
     }
 
     /** Lets it lead in spite of an accusation, with this pause as its first entry. Any thread may call it. */

@@ -33,9 +33,9 @@ final class OperatorsWord {
     }
 
     /** Gives whether the building is paused. */
-    static CompletableFuture<Boolean> give(HostedGroups node, String building, Vouched word) {
+    static CompletableFuture<Boolean> give(HostedGroups node, String building, Vouched word, OrderKey order) {
         OperatorsWord given = new OperatorsWord(node, building);
-        node.loop().execute(() -> given.take(word));
+        node.loop().execute(() -> given.take(word, order));
         return given.done;
     }
 
@@ -48,17 +48,23 @@ final class OperatorsWord {
         }
     }
 
-    private void take(Vouched word) {
+    private void take(Vouched word, OrderKey order) {
         String objection = objection();
         if (!objection.isEmpty()) {
             done.completeExceptionally(new MistakeException(objection));
             return;
         }
         LoneLog log = requireNonNull(node.group(building)).loneLog();
-        log.giveUpLostCommits(Pause.newBuilder()
-                .setBy(word.getBy())
-                .setWhy("vouched for an old disk: " + log.accusation())
-                .build());
+        if (log.isFirstTryOf(order)) {
+            log.giveUpLostCommits(Pause.newBuilder()
+                    .setBy(word.getBy())
+                    .setWhy("vouched for an old disk: " + log.accusation())
+                    .build());
+        } else if (!log.accusation().isEmpty()) {
+            done.completeExceptionally(new MistakeException("since this order was first given, " + log.accusation()
+                    + ". Start the coordinator on its latest disk, or vouch anew to give that up"));
+            return;
+        }
         node.testimony().noteAnOperatorsWord(building);
         record(ShardRequest.newBuilder()
                 .setVouched(word)

@@ -1,6 +1,7 @@
 package org.rouse.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -145,12 +146,14 @@ class AccusedDiskTest {
         gateway.isUp = false;
         startOn(earlier);
         operator.waitS(5);
-        vouchFor("b1");
+        Coordinator anns = cluster.node(4).once("ann's order");
+        cluster.await(anns.vouchFor("b1", "ann"));
         operator.commit(4, "b1", "unknowing");
 
         gateway.isUp = true;
 
         assertRefuses("b1");
+        assertThatThrownBy(() -> cluster.await(anns.vouchFor("b1", "ann"))).hasMessageContaining("vouch anew");
     }
 
     @Test

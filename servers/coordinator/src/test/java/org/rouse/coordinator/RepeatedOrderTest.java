@@ -10,9 +10,11 @@ import org.junit.jupiter.api.Test;
 import org.rouse.coordinator.recovery.Backups;
 import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.messages.proto.Action;
+import org.rouse.messages.proto.AuditRecord;
 import org.rouse.messages.proto.BackupPiece;
 import org.rouse.messages.proto.Disable;
 import org.rouse.messages.proto.Recall;
+import org.rouse.messages.proto.ServiceOrder;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 
@@ -34,6 +36,39 @@ class RepeatedOrderTest {
         site.waitS(5);
         assertThat(site.notes(1, "b1")).isEqualTo(1);
         assertThat(verbs()).containsExactly("enable", "disable");
+    }
+
+    @Test
+    void aRepeatedReturnToServiceThatHadNothingToDoLeavesALaterOrderStanding() {
+        ShardRequest.Builder putBack =
+                ShardRequest.newBuilder().setService(ServiceOrder.newBuilder().setDevice("b1/lamp"));
+        assertThat(ask(anns(1), putBack).hasExplanation()).isTrue();
+        ShardRequest.Builder takeOut = putBack.clone();
+        takeOut.getServiceBuilder().setForMs(3_600_000);
+        ask(site.cluster.node(1).because(() -> "work"), takeOut);
+        powerCut();
+
+        assertThat(ask(anns(2), putBack).hasExplanation()).isTrue();
+
+        assertThat(verbs()).containsExactly("out-of-service");
+        assertThat(site.audit(1, "b1")).filteredOn(AuditRecord::hasAction).hasSize(1);
+    }
+
+    @Test
+    void aRepeatedApplyThatHadNothingToDoLeavesALaterVersionInForce() {
+        assertThat(site.cluster
+                        .await(anns(1).apply(Sites.of(2, ""), "ann", "again"))
+                        .changed())
+                .isFalse();
+        site.apply(1, Sites.of(2, "bag b1/bobs\n"));
+        powerCut();
+
+        assertThat(site.cluster
+                        .await(anns(2).apply(Sites.of(2, ""), "ann", "again"))
+                        .version())
+                .isEqualTo(1);
+
+        assertThat(site.hasBag(1, "b1/bobs")).isTrue();
     }
 
     @Test

@@ -387,7 +387,7 @@ public final class Shard implements Replica.Machine {
 
     /** On the leader's loop. */
     private void recovery(ShardLeader former, ShardRequest request, RecoveryOrder given) {
-        RecoveryOrder order = former.mayHaveAnOldLog() ? given.withTheLogInDoubt() : given;
+        RecoveryOrder order = former.qualify(given);
         former.rehearse(request, order, () -> {
             runner.dismiss(former);
             long steadyUs = former.context().steadyUs();

@@ -192,7 +192,12 @@ final class CatalogLeader {
 
     /** Tells {@code logged} once a new entry is applied, which proves that no later leader had been elected at the call. */
     void confirm(Consumer<Result> logged) {
-        change(0, BARRIER, null, logged);
+        confirm(0, logged);
+    }
+
+    /** The same, and the request then counts as served. */
+    void confirm(long request, Consumer<Result> logged) {
+        change(request, BARRIER, null, logged);
     }
 
     private void change(Change change) {

@@ -2,9 +2,11 @@ package org.rouse.coordinator.catalog;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -316,7 +318,14 @@ final class SiteEditor {
         CompiledSite compiled = draft.compiled;
         SiteSummary.Builder summary = draft.summary.setBuildings(draft.buildings.size());
         if (compiled.changedPlans().isEmpty() && hasFilesInForce(edit)) {
-            install(edit, summary.setVersion(version - 1));
+            // Its id is logged, or a repeat would undo a later version.
+            leader.confirm(edit.request, result -> {
+                if (CatalogLeader.isSuccess(result)) {
+                    install(edit, summary.setVersion(version - 1));
+                } else {
+                    refuse(edit, result);
+                }
+            });
             return;
         }
         if (hasAnotherBase(edit, version)) {
@@ -373,12 +382,11 @@ final class SiteEditor {
     /** For an edit that has been made, perhaps some versions ago. */
     private void answerAgain(Edit edit, Draft draft) {
         long inForce = state.directory().getSiteVersion();
-        long made = state.sites().stream()
-                .filter(kept -> kept.getWho().equals(edit.site.getWho())
-                        && kept.getSource().equals(edit.site.getSource()))
-                .mapToLong(StoredSite::getVersion)
-                .max()
-                .orElse(inForce);
+        Optional<StoredSite> latest = state.sites().stream()
+                .filter(kept -> kept.getSource().equals(edit.site.getSource()))
+                .max(Comparator.comparing((StoredSite kept) -> kept.getWho().equals(edit.site.getWho()))
+                        .thenComparingLong(StoredSite::getVersion));
+        long made = latest.map(StoredSite::getVersion).orElse(inForce);
         if (made < inForce) {
             draft.summary.addWarnings("version " + inForce + " has been applied since, and is in force");
         }

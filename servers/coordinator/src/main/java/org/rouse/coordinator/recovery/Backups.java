@@ -17,11 +17,13 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;
+import org.rouse.coordinator.OutOfReachException;
 import org.rouse.coordinator.SiteRevision;
 import org.rouse.coordinator.UnavailableException;
 import org.rouse.coordinator.plans.DepartedUnits;
@@ -138,7 +140,7 @@ public final class Backups {
     /**
      * Leaves the backup's buildings paused, in a new epoch, with its site and its bags. They are paused before the site
      * changes, so that no rule fires on it and no gateway is given an epoch that the lost cluster gave out. If it fails
-     * halfway they stay paused, and it can be asked for again.
+     * before the site changes, those that were serving resume by themselves. If it fails later they stay paused, and it can be asked for again.
      */
     public CompletableFuture<Map<String, Mended>> restore(
             Backup backup, Supplier<CompletableFuture<BackupPiece>> pieces, String who) {
@@ -175,8 +177,12 @@ public final class Backups {
         return checkCluster(backup, images.keySet())
                 .thenCompose(readable -> revokeAgain(backup.getRevocations(), who))
                 .thenCompose(revoked -> makeShards(buildings, former, who))
-                .thenCompose(made -> made ? CompletableFuture.completedFuture(null) : coordinator.check(files, units))
-                .thenCompose(checked -> new RecoveryOrders(coordinator).pause(withShards(buildings, former), pause))
+                .thenCompose(made -> made
+                        ? CompletableFuture.completedFuture(pause)
+                        : coordinator.check(files, units).thenApply(checked -> pause.toBuilder()
+                                .setLapses(true)
+                                .build()))
+                .thenCompose(first -> new RecoveryOrders(coordinator).pause(withShards(buildings, former), first))
                 .thenCompose(found -> addFormer(
                                 found,
                                 former,
@@ -276,17 +282,30 @@ public final class Backups {
                 .thenApply(resumed -> others);
     }
 
-    /** No building may resume with the backup's site and without its bags. If the site is refused, each is left as it was found. */
+    /** No building may resume with the backup's site and without its bags. If the site is not changed, each is left as it was found. */
     private CompletableFuture<InstalledSite> applyWithLoadsOwed(
             Supplier<CompletableFuture<InstalledSite>> apply, Map<String, Mended> paused) {
         return version().thenCompose(before -> owe(paused, found -> true)
-                .thenCompose(owed -> apply.get())
-                .exceptionallyCompose(failure -> failure.getCause() instanceof MistakeException
-                        ? version()
-                                .thenCompose(
-                                        after -> owe(paused, found -> found.getLoadOwed() || !after.equals(before)))
-                                .thenCompose(lifted -> CompletableFuture.failedFuture(failure))
-                        : CompletableFuture.failedFuture(failure)));
+                .exceptionallyCompose(failure -> giveUp(paused, failure))
+                .thenCompose(owed -> apply.get()
+                        .exceptionallyCompose(failure -> isRefusal(failure.getCause())
+                                ? version()
+                                        .thenCompose(after -> after.equals(before)
+                                                ? giveUp(paused, failure)
+                                                : CompletableFuture.failedFuture(failure))
+                                : CompletableFuture.failedFuture(failure))));
+    }
+
+    /** After any other failure, the edit may yet be made. */
+    private static boolean isRefusal(@Nullable Throwable failure) {
+        return failure instanceof MistakeException || failure instanceof OutOfReachException;
+    }
+
+    /** Frees each building that can be reached, and then fails. */
+    private <T> CompletableFuture<T> giveUp(Map<String, Mended> paused, Throwable failure) {
+        return owe(paused, Pause::getLoadOwed)
+                .exceptionally(unreached -> Map.of())
+                .thenCompose(lifted -> CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Map<String, Mended>> owe(Map<String, Mended> paused, Predicate<Pause> owes) {
@@ -303,7 +322,8 @@ public final class Backups {
     /** A mistake says that nothing has changed. */
     private static Throwable afterPausing(Throwable failure) {
         return failure.getCause() instanceof MistakeException mistake
-                ? new UnavailableException("the restore has left its buildings paused: " + mistake.getMessage())
+                ? new UnavailableException(
+                        "the restore has left its buildings paused, unless it changed nothing: " + mistake.getMessage())
                 : failure;
     }
 

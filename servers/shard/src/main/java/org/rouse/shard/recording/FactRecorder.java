@@ -1,6 +1,7 @@
 package org.rouse.shard.recording;
 
 import java.util.function.Consumer;
+import org.rouse.messages.ActionLog;
 import org.rouse.messages.proto.AuditRecord;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
@@ -64,7 +65,7 @@ public final class FactRecorder {
     }
 
     public void after(Fact fact, ShardState state) {
-        if (fact.hasActed()) {
+        if (fact.hasActed() && !fact.getActed().getVerb().equals(ActionLog.IDLE)) {
             audit.acted(fact.getActed());
         } else if (fact.hasAuditRestored()) {
             audit.restored(fact.getAuditRestored());

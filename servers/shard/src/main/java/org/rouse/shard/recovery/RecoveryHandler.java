@@ -27,13 +27,14 @@ import org.rouse.shard.state.Epoch;
  * A leader's part in backups and new epochs. It stands between the cells and the rest of the leader.
  *
  * <pre>
- * serving --pause--> paused --load, compare--> paused --resume--> serving, and every device must join again
+ * serving --pause--> paused --load, compare--> paused --resume, or a {@link LapsingPause lapse}--> serving, and every device must join again
  * </pre>
  *
  * <p>While paused, the shard starts nothing and logs no sample or join, since the device may be ahead of the log. It still
  * delivers every commit that the log holds, and no floor passes one. After the pause a device counts for nothing until it has dropped its memory and taken the store's word for its bag.
  */
 public final class RecoveryHandler implements Cells.Listener {
+    private static final int LAPSES_VERSION = 7;
     private static final long SEEK_EVERY_US = 4_000_000;
     /** An incarnation has 20 bits on the radio. */
     private static final int HIGHEST_FENCE = (1 << 20) - 1_024;
@@ -45,6 +46,7 @@ public final class RecoveryHandler implements Cells.Listener {
     private final @Nullable Pause pause;
     private final StorePages pages;
     private final LateComparisons late;
+    private final LapsingPause lapsing;
     private List<DeviceSpec> toJoin = new ArrayList<>();
     private @Nullable DeviceComparison comparison;
     private long soughtUs = Long.MIN_VALUE / 2;
@@ -61,6 +63,7 @@ public final class RecoveryHandler implements Cells.Listener {
         this.serving = serving;
         pause = context.state().epoch().pause();
         this.pages = pages;
+        lapsing = new LapsingPause(context);
         late = new LateComparisons(context, cells, this::hasOpenParts);
     }
 
@@ -69,7 +72,20 @@ public final class RecoveryHandler implements Cells.Listener {
         toJoin = new ArrayList<>(context.plan().devices().values());
     }
 
-    public void tick() {
+    /** Whether a pause that begins now may end by itself. */
+    public boolean mayLapse() {
+        return context.log().latestVersion() >= LAPSES_VERSION
+                && (pause == null ? context.halted() == null : pause.getLapses());
+    }
+
+    /** {@code orders} takes one that ends this leader. */
+    public void tick(Consumer<RecoveryOrder> orders) {
+        switch (lapsing.next(comparison != null && comparison.isOver())) {
+            case WAIT -> {}
+            case COMPARE -> compare(false, Mended.newBuilder());
+            case RESUME ->
+                orders.accept(RecoveryOrder.lapse(context.state().epoch().number()));
+        }
         context.ticker().briskIf(comparison != null);
         if (!toJoin.isEmpty() && pause == null) {
             context.ticker().within(soughtUs + SEEK_EVERY_US - context.steadyUs());

@@ -55,6 +55,15 @@ public record RecoveryOrder(
                 Mend.newBuilder().setPass(epoch).setBy("a gateway").build(), 0, unheard -> {});
     }
 
+    /** Ends the pause of a restore that has been given up. */
+    static RecoveryOrder lapse(int epoch) {
+        Mend.Builder resume = Mend.newBuilder()
+                .setResume(true)
+                .setEpoch(epoch)
+                .setWhy("the restore failed before it changed anything");
+        return new RecoveryOrder(resume.build(), 0, unheard -> {});
+    }
+
     /** For a shard that has had no site, and so has no device to compare. */
     public static RecoveryOrder firstEpoch(Consumer<ShardReply> reply) {
         return new RecoveryOrder(
@@ -64,6 +73,16 @@ public record RecoveryOrder(
     /** The same order for a log that may have lost its end. Only a pause differs. */
     public RecoveryOrder withTheLogInDoubt() {
         return new RecoveryOrder(order, orderId, reply, resumesAtOnce, undoesAfterUs, doubtsTheLog || order.hasPause());
+    }
+
+    /** The same order for a building that was not serving, and so must not resume by itself. */
+    public RecoveryOrder withNoLapse() {
+        Mend lasting = order.getPause().getLapses()
+                ? order.toBuilder()
+                        .setPause(order.getPause().toBuilder().clearLapses())
+                        .build()
+                : order;
+        return new RecoveryOrder(lasting, orderId, reply, resumesAtOnce, undoesAfterUs, doubtsTheLog);
     }
 
     /** The answer, if there is nothing to log. */

@@ -83,7 +83,10 @@ public record Epoch(int number, long termOffset, @Nullable Pause pause) {
         return new Epoch(
                 number,
                 termOffset,
-                requireNonNull(pause).toBuilder().setLoadedSteadyUs(steadyUs).build());
+                requireNonNull(pause).toBuilder()
+                        .setLoadedSteadyUs(steadyUs)
+                        .clearLapses()
+                        .build());
     }
 
     /** The holds that a restore in this pause has taken from the shard. Their devices keep them until it resumes. */
