@@ -41,6 +41,9 @@ final class DerivedBagBook {
     /** By all that was written of each. */
     private final Map<String, String> aggregates = new HashMap<>();
 
+    private final Map<String, String> firstBags = new HashMap<>();
+    private final Map<String, String> twins = new HashMap<>();
+
     /** Adds a bag to the site. */
     interface Declarer {
         void declare(StoreBag bag, String file, int line);
@@ -111,11 +114,15 @@ final class DerivedBagBook {
                             written.condition(),
                             written.quorum(),
                             total.quorumIsPercent(),
-                            written.fallback(),
-                            priority)
+                            written.fallback())
                     .map(String::valueOf)
                     .collect(joining(" "));
-            return aggregates.computeIfAbsent(key, any -> addAggregate(total, name, key, file, line));
+            String own = key + " " + priority;
+            String bag = aggregates.computeIfAbsent(own, any -> addAggregate(total, name, own, file, line));
+            if (bag != null) {
+                twins.put(bag, firstBags.computeIfAbsent(key, any -> bag));
+            }
+            return bag;
         }
         String kind = ((Lookup.OfSetting) lookup).kind();
         Setting setting = settings.get(name);
@@ -131,6 +138,11 @@ final class DerivedBagBook {
                         : "no " + kind + " line declares " + name
                                 + Names.suggestion(name, new TreeSet<>(settings.keySet())));
         return null;
+    }
+
+    /** One name for all the bags that hold the same aggregate for different priorities. Any other bag keeps its own. */
+    String sameFor(String bag) {
+        return twins.getOrDefault(bag, bag);
     }
 
     /** For a put that travels to another site after its commit. Only a constant order can be {@linkplain #check checked} before that. */

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
@@ -18,6 +19,7 @@ import org.rouse.tuples.Value;
 /** Finds the lesser rules that a {@code safety} put would stop until a person comes, and the {@code resets} that are wrong or unguarded. */
 final class LatchedOutputs {
     private final Inventory inventory;
+    private final UnaryOperator<String> sameBag;
     private final SiteFindings mistakes;
     private final SiteFindings warnings;
     private final Map<Output, List<Command>> safetyPuts = new HashMap<>();
@@ -50,7 +52,8 @@ final class LatchedOutputs {
         }
     }
 
-    LatchedOutputs(Inventory inventory, SiteFindings mistakes, SiteFindings warnings) {
+    LatchedOutputs(Inventory inventory, UnaryOperator<String> sameBag, SiteFindings mistakes, SiteFindings warnings) {
+        this.sameBag = sameBag;
         this.inventory = inventory;
         this.mistakes = mistakes;
         this.warnings = warnings;
@@ -132,15 +135,19 @@ final class LatchedOutputs {
                         () -> "the safety rule " + put.by.rule.name() + " latches " + output + ", and "
                                 + by.rule.name() + " then waits until a person resets that; if it may undo the put,"
                                 + " give it the line: resets " + put.by.template);
-            } else if (command.resets(put) && !ResetGuards.isGuarded(by.rule, put.by.rule)) {
+            } else if (command.resets(put) && !guards(by, put.by).areEnough()) {
                 warnings.add(
                         by.file,
                         by.line,
                         "unguarded against " + put.by.template,
                         () -> by.rule.name() + " can reset " + output + " while " + put.by.rule.name()
                                 + " still has its cause, even for a match from before that; "
-                                + ResetGuards.advice(put.by.rule));
+                                + guards(by, put.by).advice());
             }
         }
+    }
+
+    private ResetGuards guards(Placed resetter, Placed safety) {
+        return new ResetGuards(resetter.rule, safety.rule, sameBag, bag -> inventory.device(bag) != null);
     }
 }

@@ -62,6 +62,40 @@ class LatchedOutputsTest {
                 .allMatch(text -> text.contains("none h/lab-1/co2 (\"v\", > 1000)"));
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "rd any h/lab-*/co2 ('v', > 1000)          | none h/lab-1/co2 ('v', > 1000)          | none h/lab-2/co2 ('v', > 1000)",
+                "rd any h/lab-*/co2 ('v', > 1000)          | rd any h/lab-*/co2 ('v', < 800)         | none h/lab-1/co2 ('v', > 1000); none h/lab-2/co2 ('v', > 1000)",
+                "rd h/lab-1/co2 ('v', > 1000)              | rd any h/lab-*/co2 ('v', < 800)         | none h/lab-1/co2 ('v', > 1000)",
+                "rd h/lab-1/co2 ('v', > 1000)              | rd h/lab-1/co2 ('v', ?x); if ?x < 2000  | none h/lab-1/co2 ('v', > 1000)",
+                "rd h/lab-1/co2 ('v', ?p); if ?p > 200     | none h/lab-1/co2 ('v', _)               | none h/lab-1/co2 ('v', > 200)",
+                "rd h/lab-1/co2 ('v', ?p); if ?p > 200     | rd h/lab-1/co2 ('v', < 300)             | none h/lab-1/co2 ('v', > 200)"
+            })
+    void aGuardThatLeavesSomeCauseIsToldWhatToAdd(String cause, String guard, String advice) {
+        String rules = "rule purge; priority safety; when; " + cause + "; do; put h/fan ('v', 80); end\n"
+                + "rule settle; resets purge; when; %s; do; put h/fan ('v', 10); end\n";
+
+        assertThat(warnings(rules.formatted(guard))).singleElement().asString().endsWith(advice.replace('\'', '"'));
+        assertThat(warnings(rules.formatted(guard + "; " + advice))).isEmpty();
+    }
+
+    @Test
+    void anAggregateIsGuardedByAnIfOnTheSame() {
+        String rules =
+                "rule purge; priority safety; when; let ?m = max of h/lab-*/co2 ('v'); if ?m > 1000; do; put h/fan ('v', 80); end\n"
+                        + "rule settle; resets purge; when; let ?m = max of h/lab-*/co2 ('v'); if ?m < %d; do; put h/fan ('v', 10); end\n";
+
+        assertThat(warnings(rules.formatted(2000)))
+                .singleElement()
+                .asString()
+                .contains("the same aggregate")
+                .doesNotContain("_max");
+        assertThat(warnings(rules.formatted(800))).isEmpty();
+    }
+
     @Test
     void onASharedOutputOneLabsReadingGuardsOnlyItsOwnLatch() {
         String shared = PURGE.formatted("h/fan");
