@@ -8,10 +8,18 @@ import java.util.function.Function;
  *
  * @param cache it may repeat the last value of every field whenever the device transmits anything
  * @param echo it may publish a command to this actuator as the device's state
- * @param isVerbatim it is known to repeat nothing under an old stamp
+ * @param repeats what it may publish under a stamp that it has used
  */
-record BridgeHabits(Optional<String> cache, Function<MappedField, Optional<String>> echo, boolean isVerbatim) {
-    static final BridgeHabits VERBATIM = new BridgeHabits(Optional.empty(), field -> Optional.empty(), true);
+record BridgeHabits(Optional<String> cache, Function<MappedField, Optional<String>> echo, Repeats repeats) {
+    enum Repeats {
+        NOTHING,
+        /** Fields as it last published them. */
+        PUBLISHED,
+        /** All that it has ever had of the device, at any time, and so perhaps from before the gateway listened. */
+        EVERYTHING
+    }
+
+    static final BridgeHabits VERBATIM = new BridgeHabits(Optional.empty(), field -> Optional.empty(), Repeats.NOTHING);
 
     /** The row's stamp vouches for its sensors, and nothing for its actuators. */
     static final BridgeHabits UNKNOWN = new BridgeHabits(
@@ -19,7 +27,7 @@ record BridgeHabits(Optional<String> cache, Function<MappedField, Optional<Strin
             field -> Optional.of(
                             "its bridge may publish commands as if they were its state; if it does not, write yes under mqtt_verbatim in devices.csv")
                     .filter(advice -> field.isActuator()),
-            false);
+            Repeats.PUBLISHED);
 
     /** Why no report of this actuator can be believed. */
     Optional<String> objectionTo(MappedField actuator) {

@@ -48,6 +48,9 @@ final class DeviceReports {
     /** How far the bridge's clock has been seen ahead, since it was last right. */
     private long aheadUs;
 
+    /** Whether a message may have been missed since the first under the newest stamp. */
+    private boolean followsAGap = true;
+
     private long heardUs;
     private long count;
 
@@ -91,6 +94,7 @@ final class DeviceReports {
     Verdict take(TopicInbox.Message message, long atUs, long nowUs, long wallUs, BridgeHabits bridge)
             throws BadPayloadException {
         if (message.followsGap()) {
+            followsAGap = true;
             justBefore.clear();
         }
         if (message.retained() && reported.isEmpty()) {
@@ -105,12 +109,11 @@ final class DeviceReports {
             return message.retained() ? doubt(Kind.REPEAT, values) : believe(values, atUs, null, bridge);
         }
         JsonNode stamp = JsonFields.at(root, stampSteps);
-        if (stamp.isMissingNode() || stamp.isNull()) {
-            return new Verdict(Kind.UNSTAMPED);
-        }
-        OptionalLong timeMs = ReportTime.of(root, stamp, spec.getStamp());
+        boolean isUnstamped = stamp.isMissingNode() || stamp.isNull();
+        OptionalLong timeMs =
+                isUnstamped ? ReportTime.ofFrameZero(root, stampSteps) : ReportTime.of(root, stamp, spec.getStamp());
         if (timeMs.isEmpty()) {
-            return doubt(Kind.UNTIMED, values);
+            return doubt(isUnstamped ? Kind.UNSTAMPED : Kind.UNTIMED, values);
         }
         long saysUs = 1_000 * timeMs.getAsLong();
         ReportQueue.Stamp came = new ReportQueue.Stamp(saysUs, nowUs, wallUs - saysUs);
@@ -159,9 +162,15 @@ final class DeviceReports {
         }
         // Under a clock that is ahead, only an earlier stamp shows that this is no old state that the bridge repeats.
         boolean isUnproven = newest == null && stamp.ageUs() < -CLOCK_SLACK_US;
+        boolean mayHaveMissedOne = followsAGap;
+        followsAGap = false;
         newest = stamp;
         aheadUs = isPresent ? 0 : Math.max(aheadUs, -stamp.ageUs());
         long madeUs = stamp.cameUs() - Math.max(0, stamp.ageUs() + aheadUs);
+        if (bridge.repeats() == BridgeHabits.Repeats.EVERYTHING && mayHaveMissedOne && !isPresent && !isUnproven) {
+            // The device's own message under this stamp may have passed unheard, and this be the cache.
+            return doubt(Kind.REPEAT, values);
+        }
         return isUnproven ? doubt(Kind.OUT_OF_ORDER, values) : believe(values, Math.min(atUs, madeUs), stamp, bridge);
     }
 
@@ -171,17 +180,28 @@ final class DeviceReports {
             return new Verdict(Kind.REPEAT);
         }
         Map<Integer, Value> news = new HashMap<>();
-        Map<Integer, Value> mayBeEchoes = new HashMap<>();
+        Map<Integer, Value> doubtful = new HashMap<>();
         values.forEach((point, value) -> {
             if (bridge.echo().apply(fields.get(point)).isPresent()) {
-                mayBeEchoes.put(point, value);
-            } else if (bridge.isVerbatim() || !value.equals(published.get(point))) {
+                doubtful.put(point, value);
+            } else if (isNews(point, value, bridge)) {
                 news.put(point, value);
+            } else if (bridge.repeats() == BridgeHabits.Repeats.EVERYTHING) {
+                doubtful.put(point, value);
             }
         });
-        endReadingsOtherThan(mayBeEchoes);
+        endReadingsOtherThan(doubtful);
         long laterUs = nowUs - first.cameUs();
         return believe(news, heardUs, new ReportQueue.Stamp(first.saysUs() + laterUs, nowUs, first.ageUs()), bridge);
+    }
+
+    /** Of a field in a message under a stamp that has been seen. */
+    private boolean isNews(int point, Value value, BridgeHabits bridge) {
+        return switch (bridge.repeats()) {
+            case NOTHING -> true;
+            case PUBLISHED -> !value.equals(published.get(point));
+            case EVERYTHING -> !value.equals(justBefore.getOrDefault(point, value));
+        };
     }
 
     private Verdict believe(

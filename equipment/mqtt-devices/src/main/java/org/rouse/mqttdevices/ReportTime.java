@@ -18,15 +18,15 @@ final class ReportTime {
     /** Where ChirpStack and The Things Stack put the time of an uplink. */
     private static final List<String> BESIDE_A_COUNTER = List.of("time", "received_at");
 
+    private static final List<String> FRAME_COUNTERS = List.of("fCnt", "f_cnt");
+
     private ReportTime() {}
 
     /** Empty if the stamp is a counter, and the message has no time beside it. */
     static OptionalLong of(JsonNode message, JsonNode stamp, String path) throws BadPayloadException {
         boolean isCounter = stamp.isNumber() && stamp.doubleValue() >= 0 && stamp.doubleValue() < LEAST_EPOCH_S;
         if (isCounter) {
-            return BESIDE_A_COUNTER.stream()
-                    .flatMapToLong(field -> timeMs(message.path(field)).stream())
-                    .findFirst();
+            return besideACounter(message);
         }
         OptionalLong timeMs = timeMs(stamp);
         if (timeMs.isEmpty()) {
@@ -34,6 +34,21 @@ final class ReportTime {
                     + ", and an mqtt_stamp is a time such as 2026-03-01T08:00:00Z");
         }
         return timeMs;
+    }
+
+    /** For a message that lacks its stamp. LoRaWAN servers leave a frame counter of zero out of their JSON. */
+    static OptionalLong ofFrameZero(JsonNode message, List<String> stampSteps) {
+        int last = stampSteps.size() - 1;
+        return FRAME_COUNTERS.contains(stampSteps.get(last))
+                        && JsonFields.at(message, stampSteps.subList(0, last)).isObject()
+                ? besideACounter(message)
+                : OptionalLong.empty();
+    }
+
+    private static OptionalLong besideACounter(JsonNode message) {
+        return BESIDE_A_COUNTER.stream()
+                .flatMapToLong(field -> timeMs(message.path(field)).stream())
+                .findFirst();
     }
 
     private static OptionalLong timeMs(JsonNode node) {

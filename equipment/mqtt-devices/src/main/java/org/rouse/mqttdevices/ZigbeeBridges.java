@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.MqttSpec;
+import org.rouse.mqttdevices.BridgeHabits.Repeats;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +35,7 @@ final class ZigbeeBridges {
                             + " let the gateway read that topic, and leave force_disable_retain off."
                             + " For another kind of bridge that repeats nothing, write yes under mqtt_verbatim in devices.csv"),
             field -> Optional.empty(),
-            false);
+            Repeats.PUBLISHED);
 
     private final StateTopics topics;
     /** By the base topic with its slash. */
@@ -53,8 +54,16 @@ final class ZigbeeBridges {
         long announcements;
     }
 
-    /** @param entities the devices and groups, by name */
-    private record Settings(boolean caches, Map<String, Entity> entities, Entity unlisted, Set<String> echoingGroups) {}
+    /**
+     * @param servesHomeAssistant it then publishes its cache whenever that starts, whatever {@code cache_state} says
+     * @param entities the devices and groups, by name
+     */
+    private record Settings(
+            boolean caches,
+            boolean servesHomeAssistant,
+            Map<String, Entity> entities,
+            Entity unlisted,
+            Set<String> echoingGroups) {}
 
     private record Entity(String address, boolean echoes) {}
 
@@ -114,7 +123,9 @@ final class ZigbeeBridges {
                             ? Optional.of(ECHOES)
                             : Optional.of(GROUP_ECHOES).filter(advice -> isSwitched && isInAnEchoingGroup);
                 },
-                !settings.caches);
+                settings.servesHomeAssistant
+                        ? Repeats.EVERYTHING
+                        : settings.caches ? Repeats.PUBLISHED : Repeats.NOTHING);
     }
 
     private void takeSettings(String base, Bridge bridge, JsonNode config) {
@@ -138,8 +149,13 @@ final class ZigbeeBridges {
                             device.getKey(),
                             device.getValue().path("optimistic").asBoolean(usuallyEchoes)));
         }
+        JsonNode homeAssistant = config.path("homeassistant");
         bridge.settings = new Settings(
-                config.path("advanced").path("cache_state").asBoolean(), entities, new Entity("", true), echoingGroups);
+                config.path("advanced").path("cache_state").asBoolean(),
+                homeAssistant.isObject() ? homeAssistant.path("enabled").asBoolean(true) : homeAssistant.asBoolean(),
+                entities,
+                new Entity("", true),
+                echoingGroups);
         bridge.announcements++;
         if (!echoingGroups.isEmpty()) {
             followJson(base + "bridge/groups", groups -> bridge.members = members(groups));

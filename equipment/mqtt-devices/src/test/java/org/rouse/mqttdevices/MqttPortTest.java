@@ -33,6 +33,8 @@ class MqttPortTest {
     private static final long START_MS = 1_800_000_000_000L;
     private static final String CACHE =
             "{'config':{'advanced':{'cache_state':true},'devices':{'0x1':{'friendly_name':'it','optimistic':false}}}}";
+    private static final String HOME_ASSISTANT =
+            "{'config':{'homeassistant':%s,'devices':{'0x1':{'friendly_name':'it','optimistic':false}}}}";
     private static final String OPTIMISTIC = "{'config':{'devices':{'0x1':{'friendly_name':'it'}}}}";
     private static final String GROUP =
             "{'config':{'groups':{'1':{'friendly_name':'all'}},'devices':{'0x1':{'friendly_name':'it','optimistic':false}}}}";
@@ -62,8 +64,7 @@ class MqttPortTest {
                 "{'n':@3,'t':NaN}",
                 "{'n':'soon','t':5}",
                 "{'n':1e999999999,'t':5}",
-                "{'n':'+999999999-01-01T00:00Z','t':5}",
-                "{'t':5}"
+                "{'n':'+999999999-01-01T00:00Z','t':5}"
             })
     void aBadPayloadChangesNoReading(String payload) {
         publish("{'n':@1}", "{'n':@2,'t':21.50,'state':'ON'}", payload);
@@ -390,6 +391,62 @@ class MqttPortTest {
         retain("{'n':@3,'t':5,'state':'ON'}");
 
         assertThat(read()).isEqualTo("{1=\"NaN\", 2=true}");
+    }
+
+    @Test
+    void aMessageWithoutItsStampEndsTheReadingsThatItContradicts() {
+        publish("{'n':@1}", "{'n':@2,'t':21.50,'state':'ON'}", "{'t':5,'state':'ON'}");
+
+        assertThat(read()).isEqualTo("{1=\"NaN\", 2=true}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "up.f_cnt | {'received_at':@3,'up':{},'t':5} | 1=5",
+                "fCnt     | {'time':@3,'t':5}                | 1=5",
+                "up.f_cnt | {'received_at':@3,'t':5}         | 1=\"NaN\""
+            })
+    void aFrameCounterThatIsLeftOutIsZero(String stamp, String payload, String reading) {
+        DeviceSpec.Builder device = device("lora", PointSpec.Role.SENSOR).toBuilder();
+        device.getMqttBuilder().setStamp(stamp);
+        Port lora = adapter.connect(device.build());
+        publishOn("lora", "{'time':@1,'fCnt':9,'up':{'f_cnt':9},'t':21}", payload);
+
+        assertThat(read(lora)).contains(reading);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "{'enabled':true} | {'last_seen':@0,'t':21} | {'last_seen':@70000} | 1=\"NaN\"",
+                "true             | {'last_seen':@0,'t':21} | {'last_seen':@70000} | 1=\"NaN\"",
+                "{'enabled':true} | {'last_seen':@0}        | {'last_seen':@70000} | 1=\"NaN\"",
+                "{'enabled':true} | {'last_seen':@0,'t':20} | {'last_seen':@70000} | 1=21",
+                "{'enabled':false}| {'last_seen':@0,'t':21} | {'last_seen':@70000} | 1=21"
+            })
+    void aCacheThatIsPublishedForHomeAssistantRenewsNoReading(
+            String setting, String first, String heartbeat, String reading) {
+        Port sensor = zigbee(PointSpec.Role.SENSOR, HOME_ASSISTANT.formatted(setting));
+        publishOn("z/it", first);
+        clock.advance(70_000_000);
+        publishOn("z/it", heartbeat, "{'last_seen':@70000,'t':21}");
+
+        assertThat(read(sensor)).contains(reading);
+    }
+
+    @Test
+    void aFirstMessageWithAnOldStampMayBeThatCache() {
+        Port sensor = zigbee(PointSpec.Role.SENSOR, HOME_ASSISTANT.formatted("true"));
+        publishOn("z/it", "{'last_seen':@-10000,'t':21}");
+        assertThat(read(sensor)).doesNotContain("21");
+
+        publishOn("z/it", "{'last_seen':@1,'t':21}");
+        assertThat(read(sensor)).contains("1=21");
     }
 
     private Port zigbee(PointSpec.Role firstPoint, String info) {
