@@ -76,6 +76,28 @@ class BacnetPlantTest {
         assertThat(ahu.standing()).contains("(\"speed\", 33)");
     }
 
+    @ParameterizedTest
+    @CsvSource({"SERVES, false", "SERVES, true", "REJECTS, false", "REJECTS, true"})
+    void aControllerThatTakesTheAddressUnnoticedIsSentNothing(Support readsMany, boolean afterTheVote) {
+        Habits habits = new Habits(readsMany, Support.SERVES, 1_000, 1_476, 1_476, true, false, 0, 2_000);
+        Ahu ahu = new Ahu(habits, ADDRESS.toString());
+        ahu.pass(20);
+        ahu.commit("put b/ahu (\"speed\", 80)");
+        ahu.pass(5);
+        SimulatedController stranger = ahu.build(2_000, habits);
+        Runnable swap = () -> ahu.site.bacnet().attach(ADDRESS, stranger);
+        if (afterTheVote) {
+            ahu.atTheDecision = swap;
+            ahu.commit("put b/ahu (\"speed\", 40)");
+        } else {
+            swap.run();
+        }
+        ahu.pass(30);
+
+        assertThat(stranger.slotsWritten()).isEmpty();
+        assertThat(ahu.alarms()).contains("silent");
+    }
+
     @Test
     void aHigherSlotThatTheLastPollMissedRefusesTheVote() {
         Ahu ahu = new Ahu();

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.rouse.bacnet.codec.Apdu;
 import org.rouse.bacnet.codec.BacnetError;
 import org.rouse.bacnet.codec.ObjectId;
@@ -96,7 +97,7 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
                 if (object.isActuator() == ofActuators) {
                     if (room < object.answerBytes() || readAlone.contains(point)) {
                         batches.add(new ArrayList<>());
-                        room = answerBytes - Apdu.ComplexAck.HEAD_BYTES;
+                        room = answerBytes - Apdu.ComplexAck.HEAD_BYTES - ControllerContact.IDENTITY_BYTES;
                     }
                     batches.get(batches.size() - 1).add(point);
                     room = readAlone.contains(point) ? 0 : room - object.answerBytes();
@@ -128,6 +129,25 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
     @Override
     public void write(int point, Value value, Urgency first, long untilUs, Consumer<Reply> then) {
         urgency = first;
+        ControllerContact.Identified controller = contact.identified();
+        if (controller == null) {
+            writeSlots(point, value, untilUs, then);
+            return;
+        }
+        new PropertyReader(controller.queue(), this).readOne(contact.identity(), ending -> {
+            if (!(ending instanceof Ending.Answered<PropertyResult> answered)) {
+                Reply failure = failure(ending);
+                then.accept(failure instanceof Unanswered ? new NotSent() : failure);
+                return;
+            }
+            if (isOfAStranger(answered.answer())) {
+                lose(contact.isAStranger(controller.queue()));
+            }
+            writeSlots(point, value, untilUs, then);
+        });
+    }
+
+    private void writeSlots(int point, Value value, long untilUs, Consumer<Reply> then) {
         SlotWrites writes = SlotWrites.toReach(
                 value, objects.get(point), arrays.getOrDefault(point, Map.of()), spared.getOrDefault(point, Set.of()));
         writeEach(point, writes.needed().iterator(), untilUs, reply -> {
@@ -193,15 +213,22 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
     }
 
     private void read(PropertyReader reader, List<Integer> batch, Consumer<Reply> then) {
-        List<PropertyRef> refs = batch.stream()
-                .flatMap(point -> objects.get(point).properties().stream())
+        List<PropertyRef> refs = Stream.concat(
+                        batch.stream().flatMap(point -> objects.get(point).properties().stream()),
+                        Stream.of(contact.identity()))
                 .toList();
         int bytes = Apdu.ComplexAck.HEAD_BYTES
+                + ControllerContact.IDENTITY_BYTES
                 + batch.stream()
                         .mapToInt(point -> objects.get(point).answerBytes())
                         .sum();
         Consumer<Ending<Map<PropertyRef, PropertyResult>>> finish = ending -> {
             if (ending instanceof Ending.Answered<Map<PropertyRef, PropertyResult>> answered) {
+                PropertyResult identity = answered.answer().get(contact.identity());
+                if (identity == null || isOfAStranger(identity)) {
+                    then.accept(lose(contact.isAStranger(reader.queue())));
+                    return;
+                }
                 subscriptions.renew(reader.queue());
                 then.accept(readings(batch, answered.answer()));
             } else {
@@ -271,8 +298,16 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
         new PiecewiseReading(reader, objects.get(point), lastPiecewise.getOrDefault(point, Map.of()), ending -> {
                     if (ending instanceof Ending.Answered<Map<PropertyRef, PropertyResult>> answered) {
                         lastPiecewise.put(point, answered.answer());
+                        reader.readOne(
+                                contact.identity(),
+                                identity -> then.accept(identity.map(result -> {
+                                    Map<PropertyRef, PropertyResult> all = new HashMap<>(answered.answer());
+                                    all.put(contact.identity(), result);
+                                    return all;
+                                })));
+                    } else {
+                        then.accept(ending);
                     }
-                    then.accept(ending);
                 })
                 .begin();
     }
@@ -342,14 +377,22 @@ final class BacnetPort implements Port, ControllerQueue.Asker {
 
     private Reply failure(Ending<?> ending) {
         if (ending instanceof Ending.Lost<?> lost) {
-            contact.lose();
-            subscriptions.lapse();
-            return new Unanswered(lost.why());
+            return lose(lost.why());
         }
         if (ending instanceof Ending.Declined<?> declined) {
             return declined.isBusy() ? new Busy(declined.why()) : new Refused(declined.why());
         }
         return new NotSent();
+    }
+
+    private static boolean isOfAStranger(PropertyResult identity) {
+        return !identity.isBusy() && !ControllerContact.provesIdentity(identity);
+    }
+
+    private Reply lose(String why) {
+        contact.lose();
+        subscriptions.lapse();
+        return new Unanswered(why);
     }
 
     private void replyLater(Reply reply, Consumer<Reply> then) {

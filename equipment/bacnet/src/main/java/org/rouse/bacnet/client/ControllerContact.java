@@ -15,16 +15,19 @@ import org.rouse.platform.Loop;
 import org.rouse.site.UdpAddress;
 
 /**
- * Finds one controller, and makes sure that it is the one that the site means. That is done again after every lost request, since
- * another may have taken its address meanwhile.
+ * Finds one controller, and makes sure that it is the one that the site means. Another can take its address at any time, so every
+ * reading asks for its Device object too, and so does a request before each write.
  *
  * <pre>
- * no address --an I-Am--> addressed --its Device object has the site's number--> identified --a request is lost--> addressed
+ * no address --an I-Am--> addressed --its Device object has the site's number--> identified --a request is lost, or another answers--> addressed
  * </pre>
  */
 final class ControllerContact {
     /** A broadcast reaches every device of the site. */
     private static final long SEEK_EVERY_US = 5_000_000;
+
+    /** What {@link #identity} adds to an answer. */
+    static final int IDENTITY_BYTES = 16;
 
     private static final int SMALLEST_APDU_BYTES = 50;
     private static final int MSTP_APDU_BYTES = 480;
@@ -55,6 +58,20 @@ final class ControllerContact {
 
     boolean isAt(BacnetAddress other) {
         return other.equals(address);
+    }
+
+    /** What only the right controller can answer. */
+    PropertyRef identity() {
+        return ObjectId.device(spec.getDevice()).property(PropertyRef.MAX_APDU_LENGTH);
+    }
+
+    static boolean provesIdentity(@Nullable PropertyResult result) {
+        return result instanceof PropertyResult.Contents || BacnetError.UNKNOWN_PROPERTY.equals(result);
+    }
+
+    String isAStranger(ControllerQueue queue) {
+        return "the controller at " + queue.address() + " does not answer as BACnet device " + spec.getDevice()
+                + "; check its bacnet_device";
     }
 
     void lose() {
@@ -90,27 +107,18 @@ final class ControllerContact {
 
     private void identify(
             ControllerQueue queue, ControllerQueue.Asker asker, Consumer<Identified> then, Consumer<String> otherwise) {
-        new PropertyReader(queue, asker)
-                .readOne(ObjectId.device(spec.getDevice()).property(PropertyRef.MAX_APDU_LENGTH), ending -> {
-                    if (ending instanceof Ending.Answered<PropertyResult> answered
-                            && (answered.answer() instanceof PropertyResult.Contents
-                                    || answered.answer().equals(BacnetError.UNKNOWN_PROPERTY))) {
-                        int bytes = answered.answer()
-                                .decimal()
-                                .map(BigDecimal::intValue)
-                                .orElse(MSTP_APDU_BYTES);
-                        address = queue.address();
-                        identified = new Identified(queue, Math.max(SMALLEST_APDU_BYTES, bytes));
-                        then.accept(identified);
-                    } else {
-                        seek();
-                        otherwise.accept(
-                                ending instanceof Ending.Lost<PropertyResult> lost
-                                        ? lost.why()
-                                        : "the controller at " + queue.address() + " does not answer as BACnet device "
-                                                + spec.getDevice() + "; check its bacnet_device");
-                    }
-                });
+        new PropertyReader(queue, asker).readOne(identity(), ending -> {
+            if (ending instanceof Ending.Answered<PropertyResult> answered && provesIdentity(answered.answer())) {
+                int bytes =
+                        answered.answer().decimal().map(BigDecimal::intValue).orElse(MSTP_APDU_BYTES);
+                address = queue.address();
+                identified = new Identified(queue, Math.max(SMALLEST_APDU_BYTES, bytes));
+                then.accept(identified);
+            } else {
+                seek();
+                otherwise.accept(ending instanceof Ending.Lost<PropertyResult> lost ? lost.why() : isAStranger(queue));
+            }
+        });
     }
 
     private void seek() {
