@@ -54,8 +54,7 @@ final class Rig {
             new DevicePoint("count", DevicePoint.Role.SLOT, DevicePoint.Type.NUMBER, null, null, Value.of(0), 0),
             new DevicePoint("note", DevicePoint.Role.SLOT, DevicePoint.Type.STRING, null, null, null, 0));
 
-    final FakeBoard board =
-            new FakeBoard(new Provisioning("lab/all", 99, POINTS, 10_000_000, true, 6, SECRET.keysOf(99)));
+    final FakeBoard board;
     final List<Uplink> heard = new ArrayList<>();
     final Set<Long> counters = new HashSet<>();
     GatewayLink link = new GatewayLink(SECRET, 0);
@@ -74,6 +73,27 @@ final class Rig {
     private long newestNumber;
 
     Rig() {
+        this(false);
+    }
+
+    Rig(boolean damperIsMomentary) {
+        List<DevicePoint> points = new ArrayList<>(POINTS);
+        if (damperIsMomentary) {
+            points.set(
+                    DAMPER,
+                    new DevicePoint(
+                            "position",
+                            DevicePoint.Role.ACTUATOR,
+                            DevicePoint.Type.NUMBER,
+                            null,
+                            null,
+                            Value.of(20),
+                            0,
+                            null,
+                            false,
+                            true));
+        }
+        board = new FakeBoard(new Provisioning("lab/all", 99, points, 10_000_000, true, 6, SECRET.keysOf(99)));
         board.outputs.put(DAMPER, Value.of(20));
         board.air = frame -> {
             GatewayLink.Received received =

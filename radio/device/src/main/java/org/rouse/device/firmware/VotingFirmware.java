@@ -2,6 +2,7 @@ package org.rouse.device.firmware;
 
 import static org.rouse.device.Uptime.NEVER;
 
+import java.util.List;
 import org.rouse.device.Board;
 import org.rouse.device.Firmware;
 import org.rouse.device.Reading;
@@ -60,12 +61,13 @@ public final class VotingFirmware implements Firmware {
     @Override
     public void boot() {
         turn(() -> {
+            List<Long> inDoubt = journal.momentariesInDoubt();
             journal.redoLastRecord();
             Change.Installed stamp = new Change.Installed(board.provisioning().unitDigest());
             if (!stamp.equals(memory.installed())) {
                 journal.note(stamp);
             }
-            link.boot();
+            link.boot(inDoubt);
             memory.holds().all().stream().filter(memory.holds()::isRunning).forEach(sampler::interrupted);
         });
     }
@@ -134,6 +136,9 @@ public final class VotingFirmware implements Firmware {
         }
         link.speak();
         energyAccount.record();
+        if (journal.leavesAMomentaryInDoubt()) {
+            journal.write(new Change.Spent(memory.spentMs()));
+        }
         journal.flush();
         setTimers(Math.min(link.rest(), Math.min(sampler.nextUs(), holdTimers.nextUs())));
     }

@@ -15,6 +15,7 @@ import org.rouse.device.memory.Memory;
 import org.rouse.device.memory.OutsideEffect;
 import org.rouse.device.memory.RamBudget;
 import org.rouse.device.memory.StoredTuple;
+import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Value;
 import org.rouse.wire.ByteWriter;
 
@@ -46,6 +47,7 @@ public final class Journal implements ChangeLog {
     private List<OutsideEffect> openEffects = new ArrayList<>();
     private List<Runnable> openAfterwards = new ArrayList<>();
     private boolean urgent;
+    private boolean gaveAMomentary;
 
     private long sealedEnd;
     private int unwrittenBytes;
@@ -103,6 +105,28 @@ public final class Journal implements ChangeLog {
                 lastEffects.clear();
             });
         }
+    }
+
+    /** Just after a boot: the parts whose momentary commands may or may not have been given. None is given again. */
+    public List<Long> momentariesInDoubt() {
+        List<Long> numbers = new ArrayList<>(0);
+        for (OutsideEffect effect : lastEffects) {
+            if (effect instanceof OutsideEffect.Act act && isMomentary(act) && act.number() >= memory.floor()) {
+                numbers.add(act.number());
+            }
+        }
+        return numbers;
+    }
+
+    /** Whether the last record has given a momentary command. Only a later record shows a boot that it has. */
+    public boolean leavesAMomentaryInDoubt() {
+        return gaveAMomentary && sealed.isEmpty() && !urgent;
+    }
+
+    private boolean isMomentary(OutsideEffect.Act act) {
+        return memory.points().get(act.point()).momentary()
+                && act.number() > 0
+                && DeviceTupleIds.partNumber(act.tuple().id()) == act.number();
     }
 
     @Override
@@ -188,12 +212,14 @@ public final class Journal implements ChangeLog {
     }
 
     private void reveal(Sealed record) {
+        gaveAMomentary = false;
         if (!record.effects.isEmpty()) {
             board.log().batch(record.stamp, false);
         }
         for (OutsideEffect effect : record.effects) {
             if (effect instanceof OutsideEffect.Act act) {
                 board.drive(act.point(), act.tuple().value());
+                gaveAMomentary |= isMomentary(act);
             } else if (effect instanceof OutsideEffect.Restore restore) {
                 restore.uppermost().forEach(tuple -> align(tuple.point(), tuple.value()));
             }

@@ -181,10 +181,10 @@ final class Outbox {
         finish();
     }
 
-    /** The highest number that is over, with all below it. */
+    /** The highest number that is over, with all below it. That passes for applied, so it stops short of a part that may not have acted. */
     long overThrough() {
         long through = memory.floor() - 1;
-        while (memory.isOver(through + 1)) {
+        while (memory.isOver(through + 1) && !memory.isInDoubt(through + 1)) {
             through++;
         }
         return through;

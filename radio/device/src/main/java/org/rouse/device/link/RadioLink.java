@@ -106,8 +106,10 @@ public final class RadioLink {
         return link.drops();
     }
 
-    public void boot() {
+    /** @param inDoubt the parts that were applied as the power failed, and may not have acted */
+    public void boot(List<Long> inDoubt) {
         if (memory.isBlank()) {
+            sampler.abandonBacklog();
             joiner = new Joiner(board, transmitter, link);
         } else {
             link.setMark(memory.link().mark());
@@ -115,6 +117,10 @@ public final class RadioLink {
             board.setWakeGroups(memory.link().groups().groups());
             newestBeforeBoot = memory.backlog().newest();
             sampler.start();
+            for (long number : inDoubt) {
+                journal.write(Change.Began.inDoubt(number));
+                outbox.acknowledge(number, Downlink.Ack.NOW);
+            }
         }
     }
 
@@ -433,8 +439,7 @@ public final class RadioLink {
     }
 
     private void forget() {
-        sampler.abandonBacklog();
-        journal.write(Change.Joined.BLANK);
+        sampler.becomeBlank();
         link.setMark(memory.link().mark());
         board.setWakeGroups(List.of());
         outbox.reset();

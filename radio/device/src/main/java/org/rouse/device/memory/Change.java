@@ -51,7 +51,16 @@ public sealed interface Change {
      *
      * @param shared its timed holds have only what is left of their time
      */
-    record Began(long number, long afterMs, boolean shared, boolean exact, boolean dropped) implements Change {}
+    record Began(long number, long afterMs, boolean shared, boolean exact, boolean dropped) implements Change {
+        /** Of a part that was applied just as the power failed, and may not have acted. */
+        public static Began inDoubt(long number) {
+            return new Began(number, 0, false, false, true);
+        }
+
+        public boolean isInDoubt() {
+            return dropped && !shared;
+        }
+    }
 
     /** Finishes a number, whether it is locked or not. */
     record Released(long number) implements Change {}

@@ -36,6 +36,20 @@ final class DeviceOutputs {
         }
     }
 
+    /** What a device keeps while it is blank: all that bears on the outputs that have a timed hold, so that this still ends. */
+    DeviceOutputs timedOnly() {
+        DeviceOutputs kept = new DeviceOutputs(points, List.of());
+        for (int point = 0; point < points.size(); point++) {
+            if (holds.isAnyTimed(point)) {
+                holds.copyTo(kept.holds, point);
+                for (StoredTuple base : bag.of(point)) {
+                    kept.bag.add(point, base);
+                }
+            }
+        }
+        return kept;
+    }
+
     /** What should drive the point if it is an actuator: its highest hold, or else its tuple. */
     @Nullable
     StoredTuple output(int point) {

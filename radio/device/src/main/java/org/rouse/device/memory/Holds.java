@@ -51,6 +51,23 @@ public final class Holds {
         return null;
     }
 
+    boolean isAnyTimed(int point) {
+        return holds.stream()
+                .anyMatch(hold -> hold.op().point() == point && hold.op().lastsMs() > 0);
+    }
+
+    void copyTo(Holds other, int point) {
+        for (Change.Holding hold : holds) {
+            if (hold.op().point() == point) {
+                other.add(hold);
+                Change.Aged aged = agesById.get(hold.id());
+                if (aged != null) {
+                    other.age(aged);
+                }
+            }
+        }
+    }
+
     void age(Change.Aged aged) {
         agesById.put(aged.id(), aged);
     }

@@ -197,6 +197,11 @@ public final class Memory {
         return began.get(number);
     }
 
+    public boolean isInDoubt(long number) {
+        Change.Began part = began.isEmpty() ? null : began.get(number);
+        return part != null && part.isInDoubt();
+    }
+
     /** The highest floor that the device may give itself. Only the shard's floor shows that it has heard when a part began. */
     public long highestOwnFloor() {
         return began.isEmpty() ? Long.MAX_VALUE : began.firstKey();
@@ -377,7 +382,8 @@ public final class Memory {
         began.clear();
         held.clear();
         unreadable.clear();
-        deviceOutputs = new DeviceOutputs(points, joined.tuples());
+        deviceOutputs =
+                joined.incarnation() == 0 ? deviceOutputs.timedOnly() : new DeviceOutputs(points, joined.tuples());
         backlog = new Backlog(0, 0, boards());
         address = joined.address();
         incarnation = joined.incarnation();

@@ -73,7 +73,7 @@ public final class Sampler {
     private final TreeSet<Integer> owedOverflows = new TreeSet<>();
     /** The sensors whose gaps have begun and not ended. */
     private final BitSet inGap = new BitSet();
-    /** A point whose events were lost when the device became blank. */
+    /** A point whose events were lost as the device became blank, or since. */
     private OptionalInt droppedAt = OptionalInt.empty();
 
     private boolean owesBoot;
@@ -98,7 +98,9 @@ public final class Sampler {
         owedOfHolds.clear();
         owesBoot = true;
         startedUs = board.uptimeUs();
-        earlyEvents.removeIf(event -> board.uptimeUs() - event.atUptimeUs > EARLY_EVENT_US);
+        while (!earlyEvents.isEmpty() && board.uptimeUs() - earlyEvents.element().atUptimeUs > EARLY_EVENT_US) {
+            droppedAt = OptionalInt.of(earlyEvents.remove().reading.point());
+        }
         List<Sensed> waiting = new ArrayList<>(untold == null ? List.of() : untold);
         waiting.addAll(earlyEvents);
         waiting.sort(Comparator.comparingLong(Sensed::atUptimeUs));
@@ -121,7 +123,14 @@ public final class Sampler {
         }
     }
 
-    /** Before the device becomes blank. If events go with its backlog, it reports an overflow once it has joined. */
+    /** Makes the device blank. If events go with its backlog, it reports an overflow once it has joined. */
+    public void becomeBlank() {
+        abandonBacklog();
+        changes.write(Change.Joined.BLANK);
+        droppedAt.ifPresent(this::markEventsInRam);
+    }
+
+    /** Also after a blank device's boot, for the events that the power cut has taken. */
     public void abandonBacklog() {
         droppedAt = memory.backlog().samples().stream()
                 .filter(sample -> sample.kind() == Kind.OVERFLOW
@@ -180,6 +189,9 @@ public final class Sampler {
     }
 
     private void tellOf(Change.Holding hold, Value news) {
+        if (memory.isBlank()) {
+            return;
+        }
         if (owedOfHolds.size() < MOST_OWED_OF_HOLDS) {
             owedOfHolds.add(new Change.Sampled(Kind.READING, hold.op().point(), news, nowMs()));
         }
@@ -257,9 +269,21 @@ public final class Sampler {
             catchUp();
             numberEvent(event, board.uptimeUs());
             voter.sensed(event);
-        } else if (earlyEvents.size() < EARLY_EVENTS
+            return;
+        }
+        if (earlyEvents.size() < EARLY_EVENTS
                 && Backlog.bytesFor(event.value()) <= RamBudget.BACKLOG_BYTES / EARLY_EVENTS) {
             earlyEvents.add(new Sensed(event, board.uptimeUs()));
+        } else {
+            droppedAt = OptionalInt.of(event.point());
+        }
+        markEventsInRam(event.point());
+    }
+
+    /** All that a blank device knows of its events is in RAM, so its backlog keeps one overflow in case the power fails. A join erases that. */
+    private void markEventsInRam(int point) {
+        if (memory.backlog().newest() == 0) {
+            changes.write(new Change.Sampled(Kind.OVERFLOW, point, null, 0));
         }
     }
 
