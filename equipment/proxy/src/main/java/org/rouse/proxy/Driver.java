@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.BoardCondition;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.platform.Loop;
 import org.rouse.proxy.Port.Urgency;
 import org.rouse.proxy.ReadPlan.Batch;
@@ -380,7 +381,7 @@ final class Driver {
     private boolean takeIn(Batch batch, Port.Readings read, long request) {
         long beforeUs = plan.read(batch, request, loop.nowUs());
         long unwatchedUs = plan.unwatchedUs(loop.nowUs());
-        boolean isLate = unwatchedUs - beforeUs > ReadPlan.LONGEST_UNREAD_US;
+        boolean isLate = unwatchedUs - beforeUs > WiredSpecs.LONGEST_UNREAD_US;
         batch.readSinceUs = askedUs;
         readings.putAll(read.byPoint());
         untold.putAll(read.byPoint());
@@ -397,7 +398,7 @@ final class Driver {
                 || batch.points.stream().anyMatch(plan::isNeededToWrite)) {
             lease.surveyed(isAlone, isLate);
         }
-        if (unwatchedUs - Math.max(beforeUs, gapToldUs) <= ReadPlan.LONGEST_UNREAD_US) {
+        if (unwatchedUs - Math.max(beforeUs, gapToldUs) <= WiredSpecs.LONGEST_UNREAD_US) {
             return false;
         }
         // The gateway may have hung between the equipment's answer and now.

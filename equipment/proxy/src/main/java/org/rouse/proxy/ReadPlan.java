@@ -17,8 +17,6 @@ import org.rouse.proxy.Equipment.Point;
 
 /** The batches in which a piece of equipment is read, and when each last was. Requests are numbered from 1, which orders them exactly. */
 final class ReadPlan {
-    /** Idle equipment is read once a second, and one request may time out. */
-    static final long LONGEST_UNREAD_US = 3_000_000;
 
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
     /** If its actuators take more requests than this, a part waits only for readings of its own. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.KnownOutput;
 import org.rouse.messages.proto.Lease;
@@ -165,6 +166,6 @@ final class WriteLease {
     }
 
     private boolean isWatching() {
-        return loop.nowUs() - surveyedUs <= ReadPlan.LONGEST_UNREAD_US;
+        return loop.nowUs() - surveyedUs <= WiredSpecs.LONGEST_UNREAD_US;
     }
 }

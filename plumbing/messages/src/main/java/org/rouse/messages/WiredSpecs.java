@@ -13,6 +13,9 @@ import org.rouse.messages.proto.MqttSpec;
 
 /** What is true of wired equipment, whichever protocol reaches it. */
 public final class WiredSpecs {
+    /** Idle equipment is read once a second, and one request may time out. */
+    public static final long LONGEST_UNREAD_US = 3_000_000;
+
     private WiredSpecs() {}
 
     /** Whether the device's gateway keeps its locks and reaches it by wire, which may end at an MQTT broker. */

@@ -6,6 +6,7 @@ import static org.rouse.messages.proto.Outcome.COMMITTED;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Decision;
 
@@ -131,6 +132,59 @@ class LateCommitTest {
 
         assertThat(repeats(campus)).containsExactly(false);
         assertThat(campus.mayHaveMissed("r")).containsExactly("a/tokens");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {HERE, TIMED, WITH_A_FAR_BAG, FOLLOWING})
+    void aWordThatIsHeldUpOnItsWayToANewLeaderBeginsNoSureMatch(String lines) {
+        TestCampus campus = started(lines);
+        commitUnheard(campus, PUT);
+        commit(campus, TAKE_HERE);
+        campus.deaf.clear();
+        campus.stalledUntilUs.put("b", campus.clock.nowUs() + 4_000_000);
+        campus.log("a").electAFollower();
+        hear(campus);
+
+        assertThat(repeats(campus)).isIn(List.of(false), List.of(false, true));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {HERE, TIMED, WITH_A_FAR_BAG, FOLLOWING})
+    void aDoubtCoversItsMatchThoughTheClockMovesWithinATask(String lines) {
+        TestCampus campus = started(lines);
+        commitUnheard(campus, PUT);
+        commit(campus, TAKE_HERE);
+        campus.log("a").electAFollower();
+        campus.usAClockRead = 5;
+        hear(campus);
+
+        assertThat(repeats(campus)).isIn(List.of(false), List.of(false, true));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+    void aDoubtOutlastsItsLeader(int step, boolean isOutage) {
+        TestCampus campus = started("when; rd a/tokens (\"t\"); or a/store (\"t\"); do; put a/lamp (\"v\", 1)");
+        commitUnheard(campus, PUT);
+        commit(campus, TAKE_HERE);
+        campus.gateway("a").mute.add("a/lamp");
+        List<Runnable> steps =
+                List.of(() -> commit(campus, "put a/store (\"t\")"), () -> hear(campus), () -> campus.pass(100));
+        for (int index = 0; index < steps.size(); index++) {
+            if (index == step || (index == 0 && step == 2)) {
+                if (isOutage) {
+                    campus.log("a").goDownFor(5_000);
+                } else {
+                    campus.log("a").electAFollower();
+                }
+                campus.pass(1_000);
+            }
+            steps.get(index).run();
+        }
+        campus.gateway("a").mute.clear();
+        campus.pass(30_000);
+
+        assertThat(repeats(campus)).containsExactly(false, true);
     }
 
     private static List<Boolean> repeats(TestCampus campus) {

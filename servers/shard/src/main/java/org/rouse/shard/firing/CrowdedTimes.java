@@ -43,11 +43,15 @@ final class CrowdedTimes {
 
     /** The order of this bag's change among those between these times is unknown. False if that only extends the stretch. */
     boolean add(String bag, long atUs, long nowUs) {
-        boolean isNew = atUs > untilUs;
+        boolean isNew = atUs > untilUs || lateBags.isEmpty();
         fromUs = isNew ? atUs : Math.min(fromUs, atUs);
         lateBags = isNew ? List.of(bag) : lateBags;
         untilUs = nowUs;
         return isNew;
+    }
+
+    void reachTo(long atUs) {
+        untilUs = Math.max(untilUs, atUs);
     }
 
     /** The bag that came late, if the stretch touches these times. */

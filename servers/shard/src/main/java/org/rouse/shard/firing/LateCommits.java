@@ -4,15 +4,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.rules.matching.Overlay;
+import org.rouse.shard.firing.MatchTimeline.Match;
 import org.rouse.shard.firing.MatchTimeline.Sight;
 import org.rouse.shard.firing.RecentWrites.Late;
 import org.rouse.shard.leading.LeaderContext;
@@ -39,6 +42,8 @@ final class LateCommits {
 
     /** The shares that would have kept its last match up, if they had been decided by its end. */
     private List<Prepared> bridges = List.of();
+
+    private boolean hasDoubted;
 
     LateCommits(Trigger trigger) {
         this.trigger = trigger;
@@ -79,10 +84,20 @@ final class LateCommits {
                 fromUs = fromUs == null ? commit.atUs() : Math.min(fromUs, commit.atUs());
             }
         }
+        unfollowed.clear();
         if (sight.match() == null && history.timeline.current() != null && matter()) {
             bridges = bridges(sight);
         }
         return fromUs;
+    }
+
+    /** Call it once the timeline has taken the sight in. A doubt reaches to that step, which is dated by a later reading of the clock. */
+    void followed(MatchTimeline timeline) {
+        if (hasDoubted) {
+            Match current = timeline.current();
+            timeline.crowdedTimes.reachTo(Math.max(context.steadyUs(), current == null ? 0 : current.beginUs()) + 1);
+        }
+        hasDoubted = false;
     }
 
     /** From when the timeline is needed. */
@@ -94,14 +109,32 @@ final class LateCommits {
         return atUs == Long.MAX_VALUE ? atUs : atUs - 1;
     }
 
+    void inherit(List<TxnId> shares) {
+        bridges = shares.stream()
+                .map(context.state()::prepared)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    List<TxnId> awaitedBridges() {
+        forgetResolved();
+        return bridges.isEmpty()
+                ? List.of()
+                : bridges.stream().map(Prepared::getTxn).toList();
+    }
+
+    private void forgetResolved() {
+        if (!bridges.isEmpty() && unfollowed.isEmpty()) {
+            bridges = Lists.only(bridges, share -> context.state().prepared(share.getTxn()) != null);
+        }
+    }
+
     /** The bags in which a share that may have kept the last match up still waits for its word. */
     List<String> mayBridge() {
         if (bridges.isEmpty()) {
             return List.of();
         }
-        bridges = bridges.stream()
-                .filter(share -> context.state().prepared(share.getTxn()) != null)
-                .toList();
+        forgetResolved();
         return bridges.stream()
                 .flatMap(share -> writesOf(share).stream())
                 .map(Effect::bag)
@@ -115,8 +148,12 @@ final class LateCommits {
         List<String> bags = timeline.tracks.isEmpty() ? trigger.watched : List.of(commit.bag());
         NavigableSet<Long> times = new TreeSet<>();
         bags.forEach(bag -> times.addAll(recent.timesAfter(bag, commit.atUs())));
-        boolean isKnown = commit.isDated() && bags.stream().allMatch(bag -> recent.reachBack(bag, commit.atUs()));
-        if ((isKnown && times.isEmpty()) || !Lists.any(commit.writes(), write -> bearsOnALine(write, false))) {
+        boolean reachesBack = bags.stream().allMatch(bag -> recent.reachBack(bag, commit.atUs()));
+        boolean isKnown = commit.order() == RecentWrites.Order.BY_DATE && reachesBack;
+        boolean isLast = commit.order() == RecentWrites.Order.SINCE
+                ? reachesBack && times.headSet(commit.cameUs()).isEmpty()
+                : isKnown && times.isEmpty();
+        if (isLast || !Lists.any(commit.writes(), write -> bearsOnALine(write, false))) {
             return false;
         }
         if (!isKnown
@@ -133,12 +170,17 @@ final class LateCommits {
     }
 
     private void doubt(MatchHistory history, Sight sight, Late commit) {
-        boolean lasts = sight.match() != null && history.timeline.current() != null;
+        Match current = history.timeline.current();
+        boolean lasts = sight.match() != null && current != null;
         boolean mayHaveBroken = Lists.any(commit.writes(), write -> bearsOnALine(write, true));
-        if (lasts && !mayHaveBroken) {
+        if (current != null && lasts && !mayHaveBroken) {
+            if (Lists.any(bridges, share -> context.state().prepared(share.getTxn()) == null)) {
+                history.timeline.crowdedTimes.add(commit.bag(), current.beginUs(), context.steadyUs());
+            }
             return;
         }
         history.timeline.crowdedTimes.add(commit.bag(), commit.atUs(), context.steadyUs() + 1);
+        hasDoubted = true;
         if (lasts && trigger.rule.priority() == Priority.SAFETY) {
             history.cut();
         } else if (lasts || sight.match() == null) {

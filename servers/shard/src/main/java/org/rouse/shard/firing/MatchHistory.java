@@ -2,6 +2,7 @@ package org.rouse.shard.firing;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.Rule;
 import org.rouse.rules.matching.Alternatives;
 import org.rouse.rules.matching.Effect;
@@ -19,6 +20,8 @@ import org.rouse.shard.state.Lists;
  * <p>For a rule on several bags it is logged in the same entry as the changes that it follows. A rule on one needs only its {@link Mark}, except while it has an unwatched or skipped time, a late date or an edit to account for.
  */
 final class MatchHistory {
+    private static final int FIRST_VERSION_WITH_DOUBTS = 7;
+
     final MatchTimeline timeline;
 
     private final LeaderContext context;
@@ -46,6 +49,9 @@ final class MatchHistory {
 
     /** When the match began that the rule's earlier text owed a firing. It needs a record, however short it turns out. */
     private @Nullable Long debtBeganUs;
+
+    /** What makes the next firing a possible repeat, and no step shows. */
+    private RulePast doubts = RulePast.getDefaultInstance();
 
     private boolean isSpent;
     private boolean hasNews;
@@ -240,6 +246,36 @@ final class MatchHistory {
         return firsts;
     }
 
+    /** Takes up the doubt that an earlier leader had about the match that stands. */
+    void inheritDoubt(RulePast past) {
+        Match current = timeline.current();
+        if (current != null && past.getUnorderedCount() > 0) {
+            timeline.crowdedTimes.add(past.getUnordered(0), current.beginUs(), current.beginUs());
+        }
+        doubts = RulePast.newBuilder()
+                .addAllBridges(past.getBridgesList())
+                .addAllUnordered(past.getUnorderedList())
+                .build();
+    }
+
+    /** Has the log keep these shares, and the doubt of an unserved match, for as long as they last. */
+    void keepDoubts(List<TxnId> bridges) {
+        Match current = timeline.current();
+        List<String> unordered =
+                current == null ? List.of() : timeline.crowdedTimes.lateWithin(current.beginUs(), current.beginUs());
+        if (current != null && !unordered.isEmpty() && isSettled(current)) {
+            unordered = List.of();
+        }
+        if (context.clusterVersion() >= FIRST_VERSION_WITH_DOUBTS
+                && (!bridges.equals(doubts.getBridgesList()) || !unordered.equals(doubts.getUnorderedList()))) {
+            doubts = RulePast.newBuilder()
+                    .addAllBridges(bridges)
+                    .addAllUnordered(unordered)
+                    .build();
+            hasNews = true;
+        }
+    }
+
     /** Something has changed that the next leader should know, though no step has. */
     void touch() {
         hasNews = true;
@@ -253,7 +289,7 @@ final class MatchHistory {
     }
 
     /** Ends a review. Nothing after {@code neededUs} is forgotten. The commits before a forgotten doubt go with it, or a later one would pass for a repeat. */
-    void close(long neededUs, List<AmbiguousMatches.Takeover> doubts) {
+    void close(long neededUs, List<AmbiguousMatches.Takeover> takeovers) {
         if (!hasNews && !timeline.tracks.isEmpty()) {
             return;
         }
@@ -261,7 +297,7 @@ final class MatchHistory {
         long headBeginUs = timeline.forgetOld(neededUs);
         long horizonUs = timeline.horizonUs();
         if (horizonUs != beforeUs) {
-            for (AmbiguousMatches.Takeover doubt : doubts) {
+            for (AmbiguousMatches.Takeover doubt : takeovers) {
                 if (doubt.atUs() <= horizonUs) {
                     firsts.remove(Long.MIN_VALUE, doubt.atUs());
                 }
@@ -271,13 +307,18 @@ final class MatchHistory {
         }
         if (needsTheLog()) {
             log();
-        } else if (isInTheLog) {
-            isInTheLog = false;
+        } else if (hasDoubts() ? hasNews : isInTheLog) {
+            isInTheLog = hasDoubts();
+            logsWhole = true;
             context.log()
-                    .recordLazily(Fact.newBuilder()
-                            .setLookedBack(RulePast.newBuilder().setRule(id)));
+                    .recordLazily(
+                            Fact.newBuilder().setLookedBack(doubts.toBuilder().setRule(id)));
         }
         hasNews = false;
+    }
+
+    private boolean hasDoubts() {
+        return doubts.getBridgesCount() + doubts.getUnorderedCount() > 0;
     }
 
     private boolean needsTheLog() {
@@ -314,7 +355,7 @@ final class MatchHistory {
     }
 
     private void log() {
-        RulePast.Builder news = RulePast.newBuilder().setRule(id);
+        RulePast.Builder news = doubts.toBuilder().setRule(id);
         settled.forEach(news::addRecordedSteadyUs);
         timeline.tracks.forEach(track -> news.addLines(
                 track.takeNews(logsWhole || !isInTheLog, hasAlternatives, atUs -> timeline.matchAt(atUs) != null)));

@@ -32,11 +32,13 @@ final class RecentWrites {
     enum Order {
         LAST,
         BY_DATE,
+        /** At some time since its share was prepared. */
+        SINCE,
         UNKNOWN
     }
 
-    /** A commit's writes to one bag, which may belong before some that came sooner. */
-    record Late(String bag, long atUs, List<Effect> writes, boolean isDated) {}
+    /** A commit's writes to one bag, which may belong before some that came sooner. By {@link Order#SINCE} its time is the earliest. */
+    record Late(String bag, long atUs, long cameUs, List<Effect> writes, Order order) {}
 
     private record Write(long atUs, long cameUs, Effect effect) {}
 
@@ -79,7 +81,9 @@ final class RecentWrites {
         boolean isCopy = context.plan().imports(bag);
         Long decidedUs = isCopy ? context.log().asOfUs() : context.log().shareDecidedUs();
         long atUs = decidedUs != null ? decidedUs : nowUs;
-        Order order = isCopy ? feedOrder : decidedUs != null ? Order.BY_DATE : Order.LAST;
+        Long sinceUs = isCopy ? null : context.log().undatedShareSinceUs();
+        Order order =
+                isCopy ? feedOrder : sinceUs != null ? Order.SINCE : decidedUs != null ? Order.BY_DATE : Order.LAST;
         if (order == Order.LAST && !isInUse) {
             forgetOld(bag);
             if (!isCopy && context.state().prepared().isEmpty()) {
@@ -100,7 +104,9 @@ final class RecentWrites {
         while (history.writes.size() > MOST_A_BAG) {
             history.forgetOldest();
         }
-        return order == Order.LAST ? null : new Late(bag, atUs, List.copyOf(writes), order == Order.BY_DATE);
+        return order == Order.LAST
+                ? null
+                : new Late(bag, sinceUs != null ? sinceUs : atUs, atUs, List.copyOf(writes), order);
     }
 
     /** Whether all the writes to the bag after this time are known. */

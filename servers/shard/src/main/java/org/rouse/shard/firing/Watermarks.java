@@ -23,6 +23,7 @@ import org.rouse.shard.proto.Watermark;
 import org.rouse.shard.state.BagRef;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
+import org.rouse.shard.state.SensorTrust;
 import org.rouse.tuples.Value;
 
 /**
@@ -30,6 +31,7 @@ import org.rouse.tuples.Value;
  *
  * <p>A device numbers its samples, and puts the oldest that are not logged on each frame that it sends. So a sample is a watermark at its own
  * time, and any other word is one at the time of its batch, unless it came with a backlog that may go on. Another building tells of its own bags when asked.
+ * The watermark of a faulty or overridden device stands still, as a silent one's does.
  */
 public final class Watermarks {
     /** A gateway may answer a probe by itself for so long after it has heard the device.  */
@@ -103,7 +105,19 @@ public final class Watermarks {
         Hearing hearing = hearings.get(bag.name());
         long untilUs = hearing == null ? LineHistory.EVER_US : hearing.untilUs;
         DeviceState device = bag.device(context.state());
-        return device != null && !device.isSampledBeforeAnOutage() ? Math.max(untilUs, device.sampledUs()) : untilUs;
+        if (device == null || (SensorTrust.isImpaired(device) && !isOutOfService(bag.name()))) {
+            return untilUs;
+        }
+        if (isOutOfService(bag.name())) {
+            return context.steadyUs();
+        }
+        return device.isSampledBeforeAnOutage() ? untilUs : Math.max(untilUs, device.sampledUs());
+    }
+
+    /** Whether it is a device of this building whose readings no rule sees. Then no word of it is awaited either. */
+    boolean isOutOfService(String bag) {
+        return SensorTrust.isOutOfService(context.state(), bag)
+                && context.clusterVersion() >= SensorTrust.CLUSTER_VERSION;
     }
 
     void datedEarlyBy(String building, long atMostUs) {
@@ -144,6 +158,7 @@ public final class Watermarks {
     void hearing(DeviceSpec device, GatewayItem item) {
         if (item.hasSample()) {
             Sample sample = item.getSample();
+            long beforeUs = of(device.getName());
             Hearing hearing = hearing(device.getName());
             hearing.lateByUs = sample.getMayBeOlderMs() * 1_000L;
             noteTimeBeforeGap(device.getName(), sample);
@@ -155,11 +170,14 @@ public final class Watermarks {
                 hearing.backlogUs = context.steadyUs();
                 hearing.untilUs = LineHistory.EVER_US;
             }
+            if (sample.getKind() == Sample.Kind.UNFIT || sample.getKind() == Sample.Kind.OVERRIDDEN) {
+                hearing.untilUs = beforeUs;
+            }
         } else if (item.getOffer().getSample()
                 > context.state().device(device.getName()).loggedSample()) {
             // The offer has come without its report, which waits for the leader's time.
             hearing(device.getName()).backlogUs = context.steadyUs();
-        } else if (isWordOfTheDevice(item)) {
+        } else if (isWordOfTheDevice(item) && !isImpaired(device.getName())) {
             Hearing hearing = hearing(device.getName());
             if (context.steadyUs() - hearing.backlogUs > BACKLOG_ENDS_US) {
                 long heardUs = cells.sentByUs(device) - keptUs(device, item);
@@ -207,7 +225,7 @@ public final class Watermarks {
     /** A paused shard has heard a sample that was taken then, and does not log it. */
     void heardInPause(String device, long takenUs) {
         Hearing hearing = hearing(device);
-        hearing.untilUs = Math.max(hearing.untilUs, takenUs);
+        hearing.untilUs = isImpaired(device) ? hearing.untilUs : Math.max(hearing.untilUs, takenUs);
     }
 
     void datedInPause(String device, boolean isGuess) {
@@ -230,7 +248,11 @@ public final class Watermarks {
 
     /** Between the two ends of an overflow the device is heard, and passes readings over all the same. */
     private void noteTimeBeforeGap(String device, Sample sample) {
-        hearing(device).beforeGapUs = followsGap(sample) ? of(device) : LineHistory.EVER_US;
+        hearing(device).beforeGapUs = followsGap(sample) || isImpaired(device) ? of(device) : LineHistory.EVER_US;
+    }
+
+    private boolean isImpaired(String device) {
+        return SensorTrust.isImpaired(context.state().device(device));
     }
 
     /** How many blind times of the bag this leader has heard of and not logged. */
@@ -247,11 +269,14 @@ public final class Watermarks {
         return sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap();
     }
 
-    /** Whether the device's health has said since that time that it cannot be heard. */
+    /** Whether the device's health has said since that time that it cannot be heard, or believed. */
     boolean wasLostBy(String bag, long atUs) {
         Fitness fitness = HealthFacts.shown(context.state(), bag);
         return context.plan().devices().containsKey(bag)
-                && (fitness == Fitness.SILENT || fitness == Fitness.UNREACHABLE || fitness == Fitness.OUT_OF_SERVICE)
+                && (fitness == Fitness.SILENT
+                        || fitness == Fitness.UNREACHABLE
+                        || fitness == Fitness.OUT_OF_SERVICE
+                        || isImpaired(bag))
                 && context.state().device(bag).diagnosedUs() <= atUs;
     }
 
@@ -268,6 +293,7 @@ public final class Watermarks {
         }
         Hearing hearing = hearing(bag);
         if (!context.isPaused()
+                && !isImpaired(bag)
                 && cells.reaches(device)
                 && context.state().device(bag).incarnation() > 0
                 && context.steadyUs() - hearing.askedUs >= (hurry ? ASK_AGAIN_US : LivenessProbes.ASK_AGAIN_US)

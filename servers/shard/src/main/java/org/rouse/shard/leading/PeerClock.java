@@ -17,6 +17,7 @@ final class PeerClock {
     private @Nullable Long leastLagUs;
     private long heardUs;
     private long offsetUs;
+    private boolean isBoundedBelow;
 
     /** {@code itsLeastLagUs} is what the other side has seen of this leader's messages, if it has had any. */
     void heard(long sentUs, long nowUs, @Nullable Long itsLeastLagUs) {
@@ -27,6 +28,7 @@ final class PeerClock {
             boundUs = lagUs;
         }
         leastLagUs = boundUs;
+        isBoundedBelow = itsLeastLagUs != null;
         heardUs = nowUs;
         offsetUs = itsLeastLagUs == null ? boundUs : Math.min(boundUs, (boundUs - itsLeastLagUs) / 2);
     }
@@ -39,6 +41,11 @@ final class PeerClock {
     /** By how much {@link #toOwnUs} may be too early, since the two ways need not be equal. */
     long earlyByUs() {
         return leastLagUs == null ? 0 : leastLagUs - offsetUs;
+    }
+
+    /** Whether {@link #toOwnUs} is right to within so much. Until a message has gone each way, the only ones may have been held up for any time. */
+    boolean isKnownWithin(long us) {
+        return isBoundedBelow && earlyByUs() <= us;
     }
 
     /** Null before the first message that has a time. */

@@ -77,6 +77,7 @@ public final class Proposals {
 
     private @Nullable Long asOfUs;
     private boolean isAShare;
+    private @Nullable Long undatedShareSinceUs;
 
     Proposals(LeaderContext context, Proposer proposer, IntSupplier clusterVersion, ShardState.Listener listener) {
         this.context = context;
@@ -111,6 +112,21 @@ public final class Proposals {
         } finally {
             asOfUs = null;
         }
+    }
+
+    /** For the share of another building's commit, of whose decision it is known only that it followed this time. */
+    public void recordUndatedShare(long sinceUs, Fact.Builder fact) {
+        undatedShareSinceUs = sinceUs;
+        try {
+            recordAsOf(context.steadyUs(), fact);
+        } finally {
+            undatedShareSinceUs = null;
+        }
+    }
+
+    /** That time, while such a fact is being applied. */
+    public @Nullable Long undatedShareSinceUs() {
+        return undatedShareSinceUs;
     }
 
     /** While a fact is being applied: when it really happened, or null if it is happening now. */

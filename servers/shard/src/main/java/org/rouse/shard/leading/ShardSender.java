@@ -17,6 +17,9 @@ import org.rouse.shard.proto.PeerMessage;
  * Sends to other shards' leaders, and to this one, in ordered batches. It finds a leader by asking all the members.
  */
 public final class ShardSender {
+    /** As close as the changes of two devices can be ordered. */
+    private static final long ORDERS_WITHIN_US = 1_000_000;
+
     private static final long SEEK_EVERY_US = 50_000;
 
     /** A home holds its own tuples while it waits, so a leader that is later than this gets no more patience for it. */
@@ -138,6 +141,11 @@ public final class ShardSender {
     public @Nullable Long toOwnUs(String building, long itsSteadyUs) {
         Long ownUs = peer(building).clock.toOwnUs(itsSteadyUs);
         return ownUs == null ? null : Long.valueOf(Math.min(ownUs, context.steadyUs()));
+    }
+
+    /** The same, or null unless it is good enough to order a commit among this shard's own. */
+    public @Nullable Long toOwnUsForOrder(String building, long itsSteadyUs) {
+        return peer(building).clock.isKnownWithin(ORDERS_WITHIN_US) ? toOwnUs(building, itsSteadyUs) : null;
     }
 
     /** By how much {@link #toOwnUs} may be too early. */

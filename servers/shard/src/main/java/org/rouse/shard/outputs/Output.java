@@ -52,8 +52,6 @@ import org.rouse.tuples.Value;
  * moment that it is pending.
  */
 public final class Output {
-    /** A gateway answers a probe by itself for a second after it has heard the device, and the radio may have delayed that frame by five. */
-    private static final long ANSWER_AGE_US = 6_000_000;
 
     private final BuildingOutputs outputs;
     private final DeviceState device;
@@ -181,13 +179,13 @@ public final class Output {
 
     /** Where it may stand by the log alone, with nothing owed or claimed. */
     OutputOutlook outlook() {
-        return outlook(outputs.claims().answeredUs(name) - ANSWER_AGE_US);
+        return outlook(outputs.claims().answeredUs(name));
     }
 
     /** Whether a brief hold may still keep it for all that is known, and an answer from its device now would show that to be over. */
     boolean canConfirmAnEnd() {
         return outlook().lingering().containsValue(Doubt.HOLD_UNCONFIRMED)
-                && !outlook(outputs.nowUs() - ANSWER_AGE_US).lingering().containsValue(Doubt.HOLD_UNCONFIRMED);
+                && !outlook(outputs.nowUs()).lingering().containsValue(Doubt.HOLD_UNCONFIRMED);
     }
 
     /** What may drive it, given that its device had power at {@code aliveUs} or later, and so has ended the brief holds that were over by then. */

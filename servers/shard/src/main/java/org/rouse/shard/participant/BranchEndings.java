@@ -137,10 +137,12 @@ final class BranchEndings {
             long preparedUs =
                     requireNonNull(context.state().prepared(branch.txn)).getSteadyUs();
             long decidedUs = requireNonNullElse(branch.decidedUs, context.steadyUs());
-            context.log()
-                    .recordAsOf(
-                            preparedUs == 0 ? decidedUs : Math.max(decidedUs, preparedUs),
-                            Fact.newBuilder().setResolved(resolved));
+            Fact.Builder fact = Fact.newBuilder().setResolved(resolved);
+            if (branch.decidedUs == null && preparedUs != 0) {
+                context.log().recordUndatedShare(preparedUs, fact);
+            } else {
+                context.log().recordAsOf(preparedUs == 0 ? decidedUs : Math.max(decidedUs, preparedUs), fact);
+            }
         }
         parts.charge(branch, commit);
         boolean mayHold = commit && votesStand && parts.mayHoldFor(branch);

@@ -33,6 +33,7 @@ final class BranchGuard {
     private final LeaderContext context;
     private final BagClaims claims;
     private final Reachability reach;
+    private final SignsOfLife signs;
     private final PointReservations reservations;
     private final StandingCommands standingCommands;
     private final BiConsumer<Branch, Progress> stop;
@@ -44,11 +45,13 @@ final class BranchGuard {
             LeaderContext context,
             BagClaims claims,
             Reachability reach,
+            SignsOfLife signs,
             PointReservations reservations,
             BiConsumer<Branch, Progress> stop) {
         this.context = context;
         this.claims = claims;
         this.reach = reach;
+        this.signs = signs;
         this.reservations = reservations;
         standingCommands = new StandingCommands(context, claims, reach);
         this.stop = stop;
@@ -190,8 +193,8 @@ final class BranchGuard {
         Judgment.Interlocked interlock = (Judgment.Interlocked) cause;
         interlock
                 .unheard()
-                .forEach(device -> reach.probeForAnAnswer(
-                        requireNonNull(context.plan().devices().get(device)), branch.urgency));
+                .forEach(device ->
+                        signs.ask(requireNonNull(context.plan().devices().get(device)), branch.urgency));
         for (Branch other : claimants(interlock.contested().stream())) {
             if (other.urgency != Urgency.SAFETY && !other.state.isPrepared()) {
                 stopSoon(

@@ -70,14 +70,13 @@ final class DeviceOrders {
         onceLogged(part, item);
     }
 
-    void probe(DeviceSpec device, Urgency urgency, boolean isRoutine) {
-        cells.send(
-                device,
-                ShardItem.newBuilder()
-                        .setProbe(Effort.newBuilder()
-                                .setUrgency(lane(urgency))
-                                .setWidth(1)
-                                .setRoutine(isRoutine)));
+    void probe(DeviceSpec device, Urgency urgency) {
+        cells.send(device, ShardItem.newBuilder().setProbe(alone(urgency)));
+    }
+
+    /** For work on one device that is no transaction's. */
+    static Effort.Builder alone(Urgency urgency) {
+        return Effort.newBuilder().setUrgency(lane(urgency)).setWidth(1);
     }
 
     void prepareOnceLogged(NumberedPart part) {

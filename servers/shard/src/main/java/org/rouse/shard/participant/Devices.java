@@ -483,8 +483,11 @@ public final class Devices implements Cells.Listener {
             if (part.hasTimed()) {
                 timedParts.acknowledged(device, part, ack.hasBegan() ? ack.getBegan() : null);
             }
-            if ((part.hasTimed() || WiredSpecs.isWired(device))
-                    && ack.getBegan().getDropped()) {
+            if (ack.getBegan().getDropped()
+                    && !WiredSpecs.isWired(device)
+                    && ack.getBegan().getHoldsMs() == 0) {
+                drop(device.getName(), part, "its device lost power just as it was to give a momentary command", false);
+            } else if (ack.getBegan().getDropped()) {
                 drop(
                         device.getName(),
                         part,

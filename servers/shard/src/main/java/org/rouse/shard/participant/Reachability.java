@@ -138,7 +138,7 @@ final class Reachability {
     }
 
     /** Seeks the device, and returns true, if it listens only in its windows and is not attentive. */
-    private boolean summon(DeviceSpec device, Urgency urgency) {
+    boolean summon(DeviceSpec device, Urgency urgency) {
         return summon(device, urgency, ROUND_US);
     }
 
@@ -178,7 +178,11 @@ final class Reachability {
         }
     }
 
-    /** When a device that an interlock names last answered a probe. */
+    void hadPower(DeviceSpec device, long sinceUs) {
+        answered.put(device.getName(), sinceUs);
+    }
+
+    /** When the last of the questions of {@link SignsOfLife} was put that the device has answered. */
     long answeredUs(String device) {
         return answered.getOrDefault(device, Long.MIN_VALUE / 2);
     }
@@ -187,9 +191,7 @@ final class Reachability {
     void reachable(DeviceSpec device, int forMs, boolean presumed) {
         // Whoever was woken by what is known already would probe again at once, and so on without pause.
         boolean isNews = !presumed || !isAttentive(device, ROUND_US);
-        if (!presumed && context.plan().interlocks().names(device.getName())) {
-            answered.put(device.getName(), context.steadyUs());
-        }
+
         if (!device.getOnDemand()) {
             attentiveUntil.put(device.getName(), forMs == 0 ? Long.MAX_VALUE : context.steadyUs() + forMs * 1000L);
         }
@@ -252,21 +254,12 @@ final class Reachability {
                 : null;
     }
 
-    /** Seeks the device's own word. Its gateway answers for one that is attentive, unless the probe is a routine one. */
-    void probeForAnAnswer(DeviceSpec device, Urgency urgency) {
-        probe(device, urgency, isAttentive(device, 0));
-    }
-
     void probe(DeviceSpec device, Urgency urgency) {
-        probe(device, urgency, false);
-    }
-
-    private void probe(DeviceSpec device, Urgency urgency, boolean isRoutine) {
         Long lastUs = probed.get(device.getName());
         boolean joined = context.state().device(device.getName()).incarnation() > 0;
         if (joined && (lastUs == null || context.steadyUs() - lastUs >= PROBE_EVERY_US)) {
             probed.put(device.getName(), context.steadyUs());
-            orders.probe(device, urgency, isRoutine);
+            orders.probe(device, urgency);
             if (!device.getOnDemand() && cells.reaches(device) && searches.probedInVain(device, context.steadyUs())) {
                 silent(device);
             }

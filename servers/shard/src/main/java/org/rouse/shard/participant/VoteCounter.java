@@ -36,6 +36,7 @@ final class VoteCounter {
     private final DeviceOrders orders;
     private final Cells cells;
     private final SharedVotes sharing;
+    private final SignsOfLife signs;
     private final Listener listener;
 
     /** Hears what becomes of the claims that wait for votes. */
@@ -57,7 +58,9 @@ final class VoteCounter {
             DeviceOrders orders,
             Cells cells,
             SharedVotes sharing,
+            SignsOfLife signs,
             Listener listener) {
+        this.signs = signs;
         this.cells = cells;
         this.context = context;
         this.claims = claims;
@@ -76,7 +79,9 @@ final class VoteCounter {
         } else if (vote.getNumber() >= state.nextNumber()) {
             showsMoreThanTheLog(device);
         } else if (part != null) {
-            count(part, vote, vote.getSample() <= state.loggedSample());
+            if (!signs.isAnsweredBy(part, vote)) {
+                count(part, vote, vote.getSample() <= state.loggedSample());
+            }
         } else {
             tellOutcome(device, vote.getNumber());
         }

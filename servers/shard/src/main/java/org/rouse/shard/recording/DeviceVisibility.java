@@ -3,6 +3,7 @@ package org.rouse.shard.recording;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.state.HealthFacts;
+import org.rouse.shard.state.SensorTrust;
 import org.rouse.shard.state.ShardState;
 
 /** How much of a device Rouse can vouch for. The names are stored. */
@@ -24,9 +25,14 @@ public enum DeviceVisibility {
 
     /** Until a device has joined again after a pause, the state has its values from before, or from a backup. */
     static DeviceVisibility of(ShardState state, String device) {
-        return state.epoch().pause() != null || state.device(device).mustJoin()
+        return state.epoch().pause() != null || state.device(device).mustJoin() || isDisbelieved(state, device)
                 ? NOTHING
                 : of(HealthFacts.shown(state, device));
+    }
+
+    /** Unlike a device that only lacks the reading of some point, which shows {@code fault} too. */
+    static boolean isDisbelieved(ShardState state, String device) {
+        return state.factVersion() >= SensorTrust.CLUSTER_VERSION && SensorTrust.isImpaired(state.device(device));
     }
 
     public boolean shows(TrendSample.Role role) {

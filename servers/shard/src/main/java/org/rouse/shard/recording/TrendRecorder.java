@@ -34,6 +34,7 @@ import org.rouse.shard.state.Hashes;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.OperatorNotes;
 import org.rouse.shard.state.Ops;
+import org.rouse.shard.state.SensorTrust;
 import org.rouse.shard.state.ShardState;
 
 /** Turns committed facts into the samples of each reading, output in force and change of health, and of the times when nobody could see them. */
@@ -58,6 +59,7 @@ final class TrendRecorder {
     private long heardUs;
 
     private long commandedTick;
+    private boolean wasDisbelieved;
     private List<Op> resolvedOps = List.of();
     private Map<String, Optional<ValueData>> formerValues = Map.of();
 
@@ -133,6 +135,8 @@ final class TrendRecorder {
         switch (fact.getKindCase()) {
             case SAMPLED -> {
                 Sample sample = fact.getSampled().getSample();
+                wasDisbelieved = clusterVersion >= SensorTrust.CLUSTER_VERSION
+                        && SensorTrust.isImpaired(state.device(fact.getSampled().getDevice()));
                 if (sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap()) {
                     String device = fact.getSampled().getDevice();
                     boolean wentOnObserving =
@@ -267,6 +271,13 @@ final class TrendRecorder {
             see(name, isCommandedSince ? sight : DeviceVisibility.READINGS, tick);
             see(name, sight, nowTick);
             outputs(name, state);
+        }
+        if (DeviceVisibility.isDisbelieved(state, name)) {
+            see(name, DeviceVisibility.NOTHING, tick);
+            see(name, DeviceVisibility.NOTHING, nowTick);
+            unseen(name, tick, nowTick);
+        } else if (wasDisbelieved && sample.getKind() != Sample.Kind.BOOT && !SensorTrust.isOutOfService(state, name)) {
+            see(name, DeviceVisibility.READINGS, tick);
         }
         int index = sample.getPoint();
         if (index < 0 || index >= device.series.length) {

@@ -122,6 +122,7 @@ final class DeviceFacts {
     static void sample(ShardState state, Sampled sampled) {
         DeviceState device = state.device(sampled.getDevice());
         Sample sample = sampled.getSample();
+        boolean recovers = SensorTrust.endsAGap(state, sampled);
         device.loggedSample = sample.getNumber();
         device.silentBeforeMark = false;
         device.skipped = null;
@@ -153,7 +154,8 @@ final class DeviceFacts {
         }
         boolean skipsReadings = DeviceState.tellsOfSkippedReadings(
                 state.plan.devices().get(sampled.getDevice()), sample, state.factVersion);
-        if ((sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap() || skipsReadings)
+
+        if ((sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap() || skipsReadings || recovers)
                 && observes(state, sampled.getDevice())) {
             boolean wentOnObserving = state.factVersion >= 4
                     && sample.getKind() == Sample.Kind.BOOT
@@ -189,7 +191,7 @@ final class DeviceFacts {
                 DeviceTupleIds.sampled(device.incarnation, sample.getNumber()),
                 Tuple.point(point.getName(), Protos.value(sample.getValue())));
         if (point.getRole() == PointSpec.Role.SENSOR) {
-            state.shardBags.replace(name, entry);
+            state.shardBags.replace(name, entry, !state.heard.hidesReadings(name));
             if (sample.hasSkipped()) {
                 Skipped summary = sample.getSkipped();
                 device.skipped = new SkippedReadings(

@@ -91,12 +91,16 @@ public final class HealthFacts {
         Entry entry = Protos.entry(diagnosed.getEntry());
         String device = ((Value.Text) entry.tuple().get(0)).text();
         boolean wasSilent = state.factVersion >= 3 && shown(state, device) == Fitness.SILENT;
+        boolean wasOut = SensorTrust.isOutOfService(state, device);
         forget(state, device);
         state.shardBags.add(state.plan.health(), entry);
         DeviceState known = state.device(device);
         known.diagnosedUs = diagnosed.getSteadyUs();
         known.shown = Fitness.of(entry.tuple().get(1));
         known.silentBeforeMark = wasSilent && known.shown == Fitness.OUT_OF_SERVICE;
+        if (wasOut != SensorTrust.isOutOfService(state, device)) {
+            SensorTrust.serviceChanged(state, device);
+        }
         state.staged.sweep(device);
     }
 

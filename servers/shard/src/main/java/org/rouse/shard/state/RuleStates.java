@@ -74,7 +74,11 @@ public final class RuleStates {
     }
 
     void note(RulePast news) {
-        change(news.getRule(), rule -> rule.past = news.getLinesCount() == 0 ? null : new LoggedPast(news, rule.past));
+        change(
+                news.getRule(),
+                rule -> rule.past = news.getLinesCount() + news.getBridgesCount() + news.getUnorderedCount() == 0
+                        ? null
+                        : new LoggedPast(news, rule.past));
     }
 
     void note(Moment moment) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.BuildingPlan;
@@ -86,6 +87,26 @@ class TrendRecorderTest {
                 .containsExactly(command.tick() + 1);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"UNFIT", "OVERRIDDEN"})
+    void nothingIsSeenOfADeviceThatCannotBeBelieved(Sample.Kind condition) {
+        Replica replica = new Replica();
+        replica.version = 7;
+        replica.sample(1_000, Sample.newBuilder().setKind(Sample.Kind.BOOT), 0);
+        long bootTick = replica.of(TrendSample.Role.SIGHT).stream()
+                .mapToLong(TrendSample::tick)
+                .max()
+                .orElseThrow();
+        replica.samples.clear();
+        replica.sample(5_000, Sample.newBuilder().setKind(condition), 2_000);
+        replica.sample(30_000, Sample.newBuilder().setKind(Sample.Kind.FIT), 0);
+
+        assertThat(replica.of(TrendSample.Role.SIGHT))
+                .extracting(sight -> (sight.tick() - bootTick) / 10 + " s " + sight.value())
+                .startsWith("3 s \"NOTHING\"")
+                .endsWith("35 s \"READINGS\"");
+    }
+
     private static final class Replica {
         final List<TrendSample> samples = new ArrayList<>();
         final ShardState state = new ShardState();
@@ -93,6 +114,7 @@ class TrendRecorderTest {
         long steadyUs = 10_000_000;
         long wallUs = 1_800_000_000_000_000L;
         long number;
+        int version = 5;
 
         Replica() {
             recorder.startAt(state, 0, 0, TrendTimes.getDefaultInstance());
@@ -124,9 +146,9 @@ class TrendRecorderTest {
             Fact fact = draft.build();
             steadyUs += afterMs * 1000;
             wallUs += afterMs * 1000;
-            recorder.beginEntry(steadyUs, wallUs, 5, state);
+            recorder.beginEntry(steadyUs, wallUs, version, state);
             recorder.before(fact, state);
-            state.apply(fact, 5, new ShardState.Listener() {});
+            state.apply(fact, version, new ShardState.Listener() {});
             recorder.after(fact, state);
         }
 
