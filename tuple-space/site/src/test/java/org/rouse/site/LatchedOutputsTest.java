@@ -84,9 +84,10 @@ class LatchedOutputsTest {
 
     @Test
     void anAggregateIsGuardedByAnIfOnTheSame() {
-        String rules =
-                "rule purge; priority safety; when; let ?m = max of h/lab-*/co2 ('v'); if ?m > 1000; do; put h/fan ('v', 80); end\n"
-                        + "rule settle; resets purge; when; let ?m = max of h/lab-*/co2 ('v'); if ?m < %d; do; put h/fan ('v', 10); end\n";
+        String rules = """
+                rule purge; priority safety; when; let ?m = max of h/lab-*/co2 ('v'); if ?m > 1000; do; put h/fan ('v', 80); end
+                rule settle; resets purge; when; let ?m = max of h/lab-*/co2 ('v'); if ?m < %d; do; put h/fan ('v', 10); end
+                """;
 
         assertThat(warnings(rules.formatted(2000)))
                 .singleElement()

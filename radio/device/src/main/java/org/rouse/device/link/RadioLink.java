@@ -106,7 +106,7 @@ public final class RadioLink {
         return link.drops();
     }
 
-    /** @param inDoubt the parts that were applied as the power failed, and may not have acted */
+    /** The parts {@code inDoubt} were applied as the power failed, and may not have acted. */
     public void boot(List<Long> inDoubt) {
         if (memory.isBlank()) {
             sampler.abandonBacklog();
