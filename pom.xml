@@ -391,7 +391,11 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>-XX:+UseParallelGC -Xmx4g</argLine>
+            <!-- A coordinator's options for the compiler, which was two fifths of the tests' time. See journal/decisions/testing/ci-time.md. -->
+            <argLine>
+              -XX:+UseParallelGC -Xmx4g -XX:+IgnoreUnrecognizedVMOptions -XX:+UseTransparentHugePages -Xlog:pagesize=off
+              -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:FreqInlineSize=60 -XX:InlineSmallCode=600 -XX:MaxInlineLevel=5
+            </argLine>
             <systemPropertyVariables>
               <junit.jupiter.execution.parallel.enabled>${tests.concurrent}</junit.jupiter.execution.parallel.enabled>
               <junit.jupiter.execution.parallel.mode.default>concurrent</junit.jupiter.execution.parallel.mode.default>

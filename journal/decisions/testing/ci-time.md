@@ -17,6 +17,20 @@ The chip, the clusters and the cases now share one build. The old releases are k
 lowest priority beside the Java tests. They are built in place, under a lock, and marked when done: the JVM's archive of classes holds the jars' paths,
 so a folder that is renamed or copied loses it without a word.
 
+## The Java tests
+
+The JVM's compilers took over two fifths of the first 2,540 s of `mvn verify`, and 191 of the 265 s of `testbench/sequences`. The simulation's own profile is flat: no method has over 1.4%.
+Two of its classes, with 103 tests:
+
+| options | time |
+|---|---|
+| The defaults | 200 s |
+| Large pages, and no guessing that a branch is never taken | 168 s |
+| **And less inlining: a coordinator's options** | 119 s |
+| Large pages, and no optimising compiler | 105 s |
+
+The last was passed over: the whole module runs many times as long, and some tests have a time limit. The gain on a whole module will be smaller than here, since compiling is paid for once.
+
 ## Real processes
 
 Most of a test cluster's time went to getting ready for a load that never came.
