@@ -1,8 +1,10 @@
 package org.rouse.proxy;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -69,6 +71,9 @@ final class WiredDevice {
     private final Commits commits;
     private final ShardTalk talk;
     private final TreeMap<Long, Asked> asked = new TreeMap<>();
+    /** By point. A lost command is still wanted while the part that replaces it waits for the disk. */
+    private final Map<Integer, StoredTuple> toldAsLost = new HashMap<>();
+
     private final SensorFeed sensors;
     private long nonce;
     /** A hand-back waits for a reading after this request, so it cannot outlast a silence that has just begun. */
@@ -334,15 +339,18 @@ final class WiredDevice {
                         .noneMatch(op -> outputs.lost().isWithheld(op.point()));
     }
 
-    /** The lost commands as the shard is to judge them. One that is not the top of its priority array goes without its value. */
+    /** The lost commands as the shard is to judge them. One that has never been the top of its priority array goes without its value. */
     private List<LostCommand> lostCommands() {
         List<LostCommand> commands = new ArrayList<>();
         for (int point : outputs.lost().points()) {
             LostCommand.Builder lost = LostCommand.newBuilder().setPoint(equipment.nameOf(point));
             StoredTuple top = memory.output(point);
             Actuator.Command wanted = outputs.at(point).wanted();
-            if (top != null && wanted != null && top.id() == wanted.tuple()) {
-                lost.setValue(Protos.data(top.value()));
+            StoredTuple told =
+                    top != null && wanted != null && top.id() == wanted.tuple() ? top : toldAsLost.get(point);
+            if (told != null && wanted != null && told.id() == wanted.tuple()) {
+                toldAsLost.put(point, told);
+                lost.setValue(Protos.data(told.value()));
             }
             commands.add(lost.build());
         }

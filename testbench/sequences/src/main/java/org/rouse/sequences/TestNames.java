@@ -44,6 +44,7 @@ final class TestNames {
             "overflow",
             "hold-ended",
             "left-out",
+            "out-of-order",
             "returned",
             "dropped",
             "exempted",

@@ -27,7 +27,6 @@ import org.rouse.proxy.EquipmentStore;
 /** A drive's registers, and the disk of the gateway that hosts it. What a killed gateway had under way is lost. */
 final class FakeDrive {
     private static final long TIMEOUT_US = 1_000_000;
-    private static final long SYNC_US = 3_000;
 
     final Map<String, Integer> registers = new HashMap<>();
     /** As "gateway table address words". */
@@ -39,6 +38,7 @@ final class FakeDrive {
     boolean refusesReads;
     boolean refusesWrites;
     long oneWayUs = 5_000;
+    long syncUs = 3_000;
     boolean diskIsFull;
     boolean diskHangs;
     int ceiling = Integer.MAX_VALUE;
@@ -200,7 +200,7 @@ final class FakeDrive {
 
         private void sync(Runnable done) {
             syncs.add(done);
-            loop.after(SYNC_US, this::finishOldest);
+            loop.after(syncUs, this::finishOldest);
         }
 
         private void finishOldest() {

@@ -177,7 +177,7 @@ class OutOfServiceTest {
         }
         shop.pass(30);
         assertThat(shop.alarms("b1")).contains("out-of-service", "left-out");
-        assertThat(shop.outputs()).contains("b1/fan (\"speed\", " + (meanwhile.equals("replace") ? 30 : 7) + ")");
+        assertThat(shop.outputs()).contains("b1/fan (\"speed\", 7)");
 
         shop.ask("b1", ShardRequest.newBuilder().setService(out("b1/fan", 0)));
         shop.pass(10);

@@ -86,7 +86,7 @@ class ReleasedHoldsTest {
 
         shop.wipe("b2/valve");
         shop.campus.network().meddle((from, mailbox) -> List.of(0L));
-        shop.pass(90);
+        shop.pass(330);
 
         assertThat(shop.snapshots("b2/valve"))
                 .hasSize(2)
@@ -139,12 +139,22 @@ class ReleasedHoldsTest {
     }
 
     @Test
-    void aDeviceThatIsReplacedOutOfServiceGetsTheOwedHoldAlone() {
+    void aDeviceThatIsReplacedOutOfServiceGetsTheOwedHoldAloneOnceItIsPutBack() {
         EditedCampus site = withAnnsHold(NORMAL);
         site.ask("b1", outOfService(DAMPER));
         site.commit(RELEASE + "; hold b1/damper (\"open\", 30) if able");
+        long joins = site.lines(DeviceLine.Event.RESTORE).count();
 
-        assertThat(valuesAfterAWipe(site, DAMPER)).contains(open(30)).doesNotContain(open(60));
+        site.wipe(DAMPER);
+        site.pass(200);
+        assertThat(site.lines(DeviceLine.Event.RESTORE).count()).isEqualTo(joins);
+        site.pass(120);
+
+        assertThat(site.lines(DeviceLine.Event.RESTORE).skip(joins))
+                .singleElement()
+                .satisfies(snapshot -> assertThat(snapshot.held())
+                        .extracting(entry -> entry.tuple().toString())
+                        .containsExactly(open(0), open(30)));
         assertThat(site.moves(DAMPER)).containsExactly(open(60), open(30));
     }
 

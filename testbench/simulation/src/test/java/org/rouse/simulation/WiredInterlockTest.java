@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.hardware.MemoryFlash;
@@ -202,6 +203,44 @@ class WiredInterlockTest {
 
         assertThat(valve.holding(1)).isEqualTo(90);
         assertThat(alarms()).contains("left-out");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"put, 0", "hold, 0", "put, 40", "hold, 40"})
+    void aPumpThatRestartsIsNotStartedAgainstALeftOutStop(String verb, int outOfServiceS) {
+        assertThat(put("b1/pump", 80)).isEqualTo(Outcome.COMMITTED);
+        pump.answers = false;
+        site.pass(15);
+        takePumpOut(outOfServiceS);
+        site.submit("b1", Urgency.SAFETY, verb + " b1/pump (\"percent\", 0) if able");
+        List<Integer> written = new ArrayList<>();
+        pump.afterWrite = () -> written.add(pump.holding(1));
+
+        restart(pump);
+        pump.answers = true;
+        site.pass(60);
+
+        assertThat(written).doesNotContain(80);
+        assertThat(alarms()).isEmpty();
+    }
+
+    @Test
+    void aReleasedHoldIsNotWrittenWhileItsReleaseWaitsForTheGatewaysDisk() {
+        site.submit("b1", Urgency.NORMAL, "hold b1/pump (\"percent\", 80)");
+        pump.answers = false;
+        site.pass(15);
+        site.submit("b1", Urgency.NORMAL, "release b1/pump (\"percent\") if able");
+        site.submit("b1", Urgency.NORMAL, "put b1/pump (\"percent\", 5) if able");
+        List<Integer> written = new ArrayList<>();
+        pump.afterWrite = () -> written.add(pump.holding(1));
+
+        pump.syncUs = 100_000;
+        restart(pump);
+        pump.answers = true;
+        site.pass(60);
+
+        assertThat(written).containsOnly(5);
+        assertThat(alarms()).isEmpty();
     }
 
     private void takePumpOut(int seconds) {

@@ -12,7 +12,7 @@ public enum Severity {
     CRITICAL(
             "blocked disk-full error expired halted interlock locked-reading missed paused radio unguarded unheard unserved"),
     HIGH(
-            "apart dropped exempted in-doubt left-out limit overdue raised safety slow-gateway stale-vote too-slow unproven unworkable withheld"),
+            "apart dropped exempted in-doubt left-out limit out-of-order overdue raised safety slow-gateway stale-vote too-slow unproven unworkable withheld"),
     MEDIUM(
             "backup crowded discarded disk-slow fault handover hold-ended kept latched mismatch no-backup orphan outdated overflow override protocol range repeat returned silent skipped throttled waiting"),
     LOW("battery disabled disk-low expiring history-full low-battery mixed-releases out-of-service settings");

@@ -24,8 +24,12 @@ final class JoinHandshake {
 
     private static final long LONGEST_WAIT_FOR_SHARD_US = 2_000_000;
 
+    /** A welcome has the time that was left of each hold, and lacks what has been left out since, so an older one is asked for again. */
+    private static final long WELCOME_LASTS_US = 1_000_000;
+
     private Downlink.@Nullable Challenge challenge;
     private Downlink.@Nullable Welcome welcome;
+    private long welcomedUs;
     private long challengedUs;
     private long turnUs;
     private long passedOnUs;
@@ -47,7 +51,8 @@ final class JoinHandshake {
             peer.listenWindows().forget();
         }
         peer.learnWindows(nowUs, join.windowInMs(), 0, false, 0);
-        if (welcome != null && welcome.nonce() == join.nonce()) {
+        boolean wasWelcomed = welcome != null && welcome.nonce() == join.nonce();
+        if (welcome != null && wasWelcomed && nowUs - welcomedUs <= WELCOME_LASTS_US) {
             peer.reply(welcome);
         } else {
             GatewayItem.Builder item =
@@ -55,13 +60,17 @@ final class JoinHandshake {
             Value nameplate = join.nameplate();
             peer.tell(nameplate == null ? item : item.setNameplate(Protos.data(nameplate)));
             passedOnUs = Math.min(passedOnUs, nowUs);
-            if (peer.incarnation == 0 && nowUs - passedOnUs > SHARD_IS_SLOW_US) {
+            if (wasWelcomed) {
+                // It asks seldom by now, and may stop listening before the shard has answered.
+                peer.reply(challenge.after(SHARD_IS_SLOW_US));
+            } else if (peer.incarnation == 0 && nowUs - passedOnUs > SHARD_IS_SLOW_US) {
                 peer.reply(challenge.after(Math.min(2 * (nowUs - passedOnUs), LONGEST_WAIT_FOR_SHARD_US)));
             }
         }
     }
 
-    void welcome(Peer peer, Downlink.Welcome snapshot) {
+    void welcome(Peer peer, Downlink.Welcome snapshot, long nowUs) {
+        welcomedUs = nowUs;
         welcome = snapshot;
         peer.reply(snapshot);
     }

@@ -121,7 +121,7 @@ final class ShardItems {
                 peer.samples.waitedUs(item.getLogged(), nowUs).ifPresent(peer.offerWaste::answeredIn);
                 peer.loggedNews |= peer.samples.log(item.getLogged());
             }
-            case WELCOME -> welcome(peer, item.getWelcome());
+            case WELCOME -> welcome(peer, item.getWelcome(), nowUs);
             case PROBE -> probe(peer, item.getProbe(), nowUs);
             case EXPECT -> peer.listenWindows().pace.wanted(nowUs);
             case RELEASE, LEASE, HAND_BACK, KIND_NOT_SET -> {}
@@ -250,7 +250,7 @@ final class ShardItems {
         }
     }
 
-    private static void welcome(Peer peer, Welcome welcome) {
+    private static void welcome(Peer peer, Welcome welcome, long nowUs) {
         if (welcome.getIncarnation() != peer.incarnation) {
             reincarnate(peer, welcome.getIncarnation());
             peer.knowsGroups = true;
@@ -258,7 +258,7 @@ final class ShardItems {
         }
         peer.mark.welcomed(new DeviceLife(welcome.getIncarnation(), welcome.getNonce(), welcome.getMarked()));
         try {
-            peer.joining.welcome(peer, MessageTranslator.welcome(peer, welcome, peer.floor));
+            peer.joining.welcome(peer, MessageTranslator.welcome(peer, welcome, peer.floor), nowUs);
         } catch (IllegalArgumentException e) {
             LOG.warn("Dropped the welcome of {}: {}", peer.spec().getName(), e.getMessage());
         }

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
@@ -84,10 +85,11 @@ public final class HoldEndings {
         endings.keySet().retainAll(due);
     }
 
-    /** What is owed comes first, or the release would uncover a value that has been replaced. */
+    /** The puts and holds that are owed come first, or the release would uncover a value that has been replaced. */
     private boolean isToBeReleasedNow(Holding hold) {
         return hold.getOp().getToBeReleased()
-                && !LeftOut.isOwedTo(context.state(), hold.getOp().getBag(), ActuatorHolds.point(hold));
+                && LeftOut.owedTo(context.state(), hold.getOp().getBag(), ActuatorHolds.point(hold)).stream()
+                        .allMatch(op -> op.getVerb() == Verb.RELEASE || op.getBeneathCount() > 0);
     }
 
     private final class Ending implements TransactionSpec.Owner {
@@ -97,21 +99,25 @@ public final class HoldEndings {
         private int failures;
         private long notBeforeUs = Long.MIN_VALUE;
         private long sampleAtLastTry;
+        private boolean wasAskedToJoin;
 
         Ending(Op hold, String point) {
             this.hold = hold;
             this.point = point;
         }
 
-        /** News from the device, such as a boot or the end of an override, cuts the pause short. */
+        /** News from the device, such as a boot, a request to join or the end of an override, cuts the pause short. */
         void tryIfDue(DeviceState device) {
             if (running
                     || context.quarantine().holds(culprit())
-                    || (context.steadyUs() < notBeforeUs && device.loggedSample() == sampleAtLastTry)) {
+                    || (context.steadyUs() < notBeforeUs
+                            && device.loggedSample() == sampleAtLastTry
+                            && (wasAskedToJoin || !home.participant.asksToJoin(hold.getBag())))) {
                 return;
             }
             running = true;
             sampleAtLastTry = device.loggedSample();
+            wasAskedToJoin = home.participant.asksToJoin(hold.getBag());
             List<Expression> fields = List.of(new Expression.Literal(Value.of(point)));
             Line release = new Line.Put(Line.Write.RELEASE, hold.getBag(), fields, Duration.ZERO, 0, hold.getOwner());
             Decided cause = Decided.newBuilder()

@@ -1,183 +1,202 @@
 package org.rouse.shard.home;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 import org.rouse.messages.WiredSpecs;
-import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
-import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Stage;
-import org.rouse.messages.proto.Urgency;
-import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Fitness;
-import org.rouse.rules.Limits;
-import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
-import org.rouse.shard.participant.WorkKind;
-import org.rouse.shard.proto.Decided;
+import org.rouse.shard.outputs.CatchUp;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 
 /**
- * Delivers the commands that were {@linkplain LeftOut left out} of their commits, once their device is back. Each part is a follow-up of its
- * own. Those for one output go one by one, in an order that takes it straight to where all of them leave it.
+ * Delivers the commands that were {@linkplain LeftOut left out} of their commits, once their device is back. Each output takes the steps of
+ * its {@link CatchUp} one by one, once its {@link ReturnOrder} allows. The steps of one part go in one follow-up, unless that is stopped.
  */
 public final class LateCommands {
     private static final long LOOK_EVERY_US = 250_000;
-    private static final int MOST_DOUBLINGS = 7;
-
-    private static final List<Urgency> LESSER = List.of(Urgency.MANUAL, Urgency.NORMAL, Urgency.COMFORT);
 
     private final LeaderContext context;
     private final Home home;
-    private final Map<List<?>, Delivery> deliveries = new HashMap<>();
+    private final ReturnOrder order;
+    private final Map<List<?>, LateDelivery> deliveries = new LinkedHashMap<>();
     private long nextLookUs;
 
     public LateCommands(LeaderContext context, Home home) {
         this.context = context;
         this.home = home;
+        order = new ReturnOrder(home, this::hasRefused);
+    }
+
+    public ReturnOrder order() {
+        return order;
     }
 
     public void tick() {
-        Set<String> devices = context.state().staged().leftOutDevices();
-        if (devices.isEmpty()) {
-            deliveries.clear();
-            return;
-        }
-        if (context.steadyUs() >= nextLookUs && context.halted() == null) {
+        boolean isOwed = !context.state().staged().leftOutDevices().isEmpty();
+        if ((isOwed || !deliveries.isEmpty()) && context.steadyUs() >= nextLookUs && context.halted() == null) {
             nextLookUs = context.steadyUs() + LOOK_EVERY_US;
-            deliveries.values().removeIf(delivery -> !delivery.running && !delivery.isCurrent());
-            List.copyOf(devices).forEach(this::look);
+            look();
         }
-        context.ticker().within(LOOK_EVERY_US);
-    }
-
-    private void look(String device) {
-        for (StagedPart part : List.copyOf(context.state().staged().on(device))) {
-            if (LeftOut.is(part) && !part.getSuperseded().isEmpty()) {
-                FollowUps.recordSuperseded(home, part);
-            }
-        }
-        List<StagedPart> parts =
-                new ArrayList<>(mayTakeCommands(device) ? LeftOut.owedTo(context.state(), device) : List.of());
-        parts.sort(Comparator.comparingInt(LateCommands::turn));
-        Set<String> busy = new HashSet<>();
-        for (StagedPart part : parts) {
-            if (!Lists.any(part.getOpsList(), op -> busy.contains(Ops.point(op)))) {
-                deliveries
-                        .computeIfAbsent(List.of(part.getStage(), device), any -> new Delivery(part))
-                        .begin();
-            }
-            part.getOpsList().forEach(op -> busy.add(Ops.point(op)));
+        if (isOwed) {
+            context.ticker().within(LOOK_EVERY_US);
         }
     }
 
-    /** Wired equipment that shows a fault or an override may still take a stop, or a command that outranks it. Only its gateway knows. */
+    private void look() {
+        deliveries
+                .values()
+                .removeIf(delivery ->
+                        !delivery.isRunning() && !(delivery.isOwed() && mayTakeCommands(delivery.device())));
+        Map<String, Map<String, CatchUp>> back = new LinkedHashMap<>();
+        for (String device : List.copyOf(context.state().staged().leftOutDevices())) {
+            for (StagedPart part : List.copyOf(context.state().staged().on(device))) {
+                if (LeftOut.is(part) && !part.getSuperseded().isEmpty()) {
+                    FollowUps.recordSuperseded(home, part);
+                }
+            }
+            if (mayTakeCommands(device)) {
+                back.put(device, catchUps(device));
+            }
+        }
+        order.review(back);
+        back.forEach(this::deliver);
+        Set<String> moving = deliveries.values().stream()
+                .filter(LateDelivery::isGoingAhead)
+                .map(LateDelivery::device)
+                .collect(Collectors.toSet());
+        Set<List<String>> stopped = new HashSet<>();
+        back.forEach((device, outputs) -> outputs.forEach((point, catchUp) -> {
+            List<CatchUp.Step> next = next(device, point, catchUp);
+            if (order.waitsInVain(device, point)
+                    || (!next.isEmpty() && next.stream().allMatch(this::isStopped) && !mayBeFreed(device, moving))) {
+                stopped.add(List.of(device, point));
+            }
+        }));
+        home.participant.returning().noteStopped(stopped);
+    }
+
+    /** Takes a device's next steps without waiting for the next look. */
+    void goOn(String device) {
+        context.agenda().soon(() -> {
+            if (mayTakeCommands(device) && context.halted() == null) {
+                deliver(device, catchUps(device));
+            }
+        });
+    }
+
+    /** Whether these ops of the part are still the next of their outputs. */
+    boolean areNext(StagedPart part, List<Op> ops) {
+        return wanted(part.getBag(), catchUps(part.getBag())).containsKey(key(part, ops));
+    }
+
+    private void deliver(String device, Map<String, CatchUp> outputs) {
+        wanted(device, outputs).forEach((key, step) -> deliveries
+                .computeIfAbsent(key, any -> new LateDelivery(home, this, step.part(), step.ops()))
+                .begin());
+    }
+
+    private Map<List<?>, CatchUp.Step> wanted(String device, Map<String, CatchUp> outputs) {
+        Map<Stage, List<CatchUp.Step>> byPart = new LinkedHashMap<>();
+        outputs.forEach((point, catchUp) -> next(device, point, catchUp)
+                .forEach(step -> byPart.computeIfAbsent(step.part().getStage(), any -> new ArrayList<>())
+                        .add(step)));
+        Map<List<?>, CatchUp.Step> wanted = new LinkedHashMap<>();
+        for (List<CatchUp.Step> steps : byPart.values()) {
+            StagedPart part = steps.get(0).part();
+            CatchUp.Step together = new CatchUp.Step(
+                    part,
+                    Lists.only(
+                            part.getOpsList(),
+                            op -> Lists.any(steps, step -> step.ops().contains(op))));
+            if (context.clusterVersion() < LeftOut.CATCH_UP_VERSION) {
+                wanted.put(key(part, part.getOpsList()), new CatchUp.Step(part, part.getOpsList()));
+            } else {
+                boolean apart = isStopped(together) || Lists.any(steps, this::isStopped);
+                (apart ? steps : List.of(together)).forEach(step -> wanted.put(key(part, step.ops()), step));
+            }
+        }
+        return context.clusterVersion() < LeftOut.CATCH_UP_VERSION ? oneAtATime(wanted, byPart) : wanted;
+    }
+
+    /** Older entries strike off a whole part. Parts whose every op is next go first. */
+    private static Map<List<?>, CatchUp.Step> oneAtATime(
+            Map<List<?>, CatchUp.Step> wanted, Map<Stage, List<CatchUp.Step>> byPart) {
+        Map<List<?>, CatchUp.Step> whole = new LinkedHashMap<>(wanted);
+        whole.values()
+                .removeIf(all -> all.ops().stream().map(Ops::point).distinct().count()
+                        > byPart.getOrDefault(all.part().getStage(), List.of()).size());
+        return whole.isEmpty()
+                ? wanted.entrySet().stream().limit(1).collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))
+                : whole;
+    }
+
+    private List<CatchUp.Step> next(String device, String point, CatchUp catchUp) {
+        return catchUp.isThere() || order.allows(device, point, catchUp) ? catchUp.next(this::isStopped) : List.of();
+    }
+
+    private Map<String, CatchUp> catchUps(String device) {
+        Map<String, CatchUp> outputs = new LinkedHashMap<>();
+        for (StagedPart part : LeftOut.owedTo(context.state(), device)) {
+            part.getOpsList()
+                    .forEach(op -> outputs.computeIfAbsent(
+                            Ops.point(op),
+                            point -> context.outputs().get(device, point).catchUp()));
+        }
+        return outputs;
+    }
+
+    private boolean isStopped(CatchUp.Step step) {
+        boolean goesWhole = context.clusterVersion() < LeftOut.CATCH_UP_VERSION;
+        LateDelivery delivery =
+                deliveries.get(key(step.part(), goesWhole ? step.part().getOpsList() : step.ops()));
+        return delivery != null && delivery.isStopped();
+    }
+
+    /** Whether another device of one of its interlocks is about to move. */
+    private boolean mayBeFreed(String device, Set<String> moving) {
+        return context.plan().interlocks().on(device).stream()
+                .flatMap(interlock -> interlock.devices().stream())
+                .filter(other -> !other.equals(device) && mayTakeCommands(other))
+                .anyMatch(other -> moving.contains(other)
+                        || (context.state().device(other).isCatchingUp()
+                                && LeftOut.absence(context.state(), other) == null));
+    }
+
+    private boolean hasRefused(String device) {
+        return deliveries.values().stream()
+                .anyMatch(delivery -> delivery.device().equals(device) && delivery.hasFailed());
+    }
+
+    /**
+     * Wired equipment that shows a fault or an override may still take a stop, or a command that outranks it. Only its gateway knows. What a
+     * blank device has said of itself is from an earlier life.
+     */
     private boolean mayTakeCommands(String device) {
         DeviceSpec spec = context.plan().devices().get(device);
         Fitness absence = LeftOut.absence(context.state(), device);
-        return spec != null
-                && (absence == null
-                        || (WiredSpecs.isWired(spec) && (absence == Fitness.FAULT || absence == Fitness.OVERRIDE)));
+        if (spec == null || absence == Fitness.OUT_OF_SERVICE || absence == Fitness.MISMATCH) {
+            return false;
+        }
+        return absence == null
+                || home.participant.asksToJoin(device)
+                || (WiredSpecs.isWired(spec) && (absence == Fitness.FAULT || absence == Fitness.OVERRIDE));
     }
 
-    /** Whatever masks or ends another command goes before it, and what uncovers one goes after it. */
-    private static int turn(StagedPart part) {
-        return part.getOpsList().stream()
-                .mapToInt(op -> turn(op, part.getUrgency()))
-                .min()
-                .orElseThrow();
-    }
-
-    private static int turn(Op op, Urgency urgency) {
-        if (op.getVerb() == Verb.RELEASE) {
-            return 6 + LESSER.size() - (urgency == Urgency.SAFETY ? 0 : 1 + LESSER.indexOf(urgency));
-        } else if (urgency == Urgency.SAFETY) {
-            return op.getVerb() == Verb.HOLD ? 0 : 1;
-        }
-        return op.getVerb() == Verb.HOLD ? 2 + LESSER.indexOf(urgency) : 5;
-    }
-
-    /** The attempts to deliver one part as it stands. */
-    private final class Delivery implements TransactionSpec.Owner {
-        private final StagedPart part;
-        private boolean running;
-        private int failures;
-        private long notBeforeUs = Long.MIN_VALUE;
-        private boolean wasAbsent;
-
-        Delivery(StagedPart part) {
-            this.part = part;
-        }
-
-        boolean isCurrent() {
-            return mayTakeCommands(part.getBag()) && stillWants();
-        }
-
-        /** The end of a fault cuts a pause short. */
-        void begin() {
-            boolean isAbsent = LeftOut.absence(context.state(), part.getBag()) != null;
-            if (running
-                    || context.quarantine().holds(culprit())
-                    || (context.steadyUs() < notBeforeUs && (isAbsent || !wasAbsent))) {
-                return;
-            }
-            running = true;
-            wasAbsent = isAbsent;
-            Stage stage = part.getStage();
-            home.begin(
-                    new TransactionSpec(
-                            new Program(List.of(), LeftOut.lines(part)),
-                            Map.of(),
-                            part.getUrgency(),
-                            Limits.DEADLINE,
-                            context.loop().wallUs(),
-                            Decided.newBuilder()
-                                    .setDecision(Decision.newBuilder().setFollows(stage))
-                                    .build(),
-                            this),
-                    null);
-        }
-
-        @Override
-        public WorkKind kind() {
-            return WorkKind.STAGE;
-        }
-
-        @Override
-        public ErrorSource.Input culprit() {
-            return ErrorSource.stagesOf(part.getStage().getTxn());
-        }
-
-        @Override
-        public Optional<String> actsFor() {
-            return Optional.of(part.getSafetyRule());
-        }
-
-        @Override
-        public boolean stillWants() {
-            return Lists.any(
-                    context.state().staged().on(part.getBag()),
-                    now -> now.getStage().equals(part.getStage())
-                            && now.getOpsList().equals(part.getOpsList()));
-        }
-
-        @Override
-        public void ended(HomeTransaction transaction, @Nullable Decision decision) {
-            running = false;
-            boolean failed =
-                    !transaction.onlyWaited() && (decision == null || decision.getOutcome() != Outcome.COMMITTED);
-            notBeforeUs = context.steadyUs() + (failed ? LOOK_EVERY_US << Math.min(failures++, MOST_DOUBLINGS) : 0);
-        }
+    /** A hold stays the same command when a newer one passes it. */
+    static List<?> key(StagedPart part, List<Op> ops) {
+        return List.of(
+                part.getStage(),
+                ops.stream().map(op -> op.toBuilder().clearBeneath().build()).toList());
     }
 }

@@ -21,6 +21,11 @@ public record BuildingOutputs(ShardState state, long nowUs, Claims claims) {
 
         /** When the device last answered a call. */
         long answeredUs(String device);
+
+        /** Whether the output's catch-up cannot go on, as when an interlock forbids it. */
+        default boolean isStopped(String device, String point) {
+            return false;
+        }
     }
 
     /** By the log alone, for those who show or order outputs and command none. */

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.rules.AbleLines;
 import org.rouse.rules.matching.Effect;
 
 /**
@@ -19,4 +20,9 @@ public record Claim(
         boolean isAhead,
         boolean isPrepared,
         boolean mayChange,
-        @Nullable Stage follows) {}
+        @Nullable Stage follows) {
+    /** Whether it delivers what was left out. */
+    boolean delivers() {
+        return follows != null && AbleLines.isOwed(follows.getNumber());
+    }
+}

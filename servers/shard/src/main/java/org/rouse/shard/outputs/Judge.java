@@ -23,6 +23,7 @@ public final class Judge {
             LatchClause::objection,
             HoldClause::objection,
             InterlockClause::objection,
+            CatchUpClause::objection,
             StageClause::kept,
             RoomClause::objection);
 
@@ -37,6 +38,7 @@ public final class Judge {
     public static Judgment judge(BuildingOutputs outputs, Commands asked, WorkKind kind) {
         Judgment.Objection spent = StageClause.spent(outputs, asked);
         spent = spent != null ? spent : ProofClause.objection(outputs, asked);
+        spent = spent != null ? spent : CatchUpClause.order(outputs, asked);
         if (spent != null) {
             return spent;
         }

@@ -42,6 +42,8 @@ public sealed interface Judgment {
         SAFETY_COMMAND,
         /** The stage no longer owes what its follow-up would do. */
         SPENT_STAGE,
+        /** An output has yet to be given a command that was left out. */
+        BEHIND,
         OUT_OF_SERVICE,
         ROOM
     }

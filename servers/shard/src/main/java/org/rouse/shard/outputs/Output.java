@@ -37,6 +37,7 @@ import org.rouse.shard.state.LoggedOutput;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.PriorityLayers;
+import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
@@ -146,6 +147,17 @@ public final class Output {
     public List<Op> committedKeepers() {
         return CommittedOutputs.holds(outputs.state(), name, point, outputs.nowUs())
                 .reachable();
+    }
+
+    /** What is left between what its device was given and what is committed. */
+    public CatchUp catchUp() {
+        ShardState state = outputs.state();
+        OutputValues given = new OutputValues(List.of(), state.shardBags().pointValue(name, point))
+                .after(holds().stream().map(Holding::getOp).toList());
+        OutputValues committed = new OutputValues(
+                CommittedOutputs.holds(state, name, point, outputs.nowUs()).all(),
+                CommittedOutputs.base(state, name, point));
+        return new CatchUp(point, given, committed, LeftOut.owedTo(state, name));
     }
 
     /** The put that has replaced its base value, and has yet to be delivered. */

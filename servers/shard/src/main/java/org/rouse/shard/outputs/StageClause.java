@@ -2,12 +2,12 @@ package org.rouse.shard.outputs;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.Urgency;
-import org.rouse.messages.proto.Verb;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.participant.WorkKind;
 import org.rouse.shard.proto.StagedPart;
@@ -25,7 +25,7 @@ final class StageClause {
 
     /**
      * A follow-up may do to a bag only what its stage still owes there, and no two may do it at once. Its home may be another shard, which
-     * knows only what this one last told it. This holds for store bags too.
+     * knows only what this one last told it. This holds for store bags too. What was left out may go a few ops at a time.
      */
     static Judgment.@Nullable Objection spent(BuildingOutputs outputs, Commands commands) {
         Stage stage = commands.follows();
@@ -34,16 +34,24 @@ final class StageClause {
         }
         for (Map.Entry<String, List<Effect>> bag :
                 Commands.byBag(commands.all()).entrySet()) {
-            List<Tuple> asked = bag.getValue().stream()
-                    .filter(effect -> effect.eventual().writes()
-                            && !(effect instanceof Effect.Hold hold && hold.preempts() != null))
-                    .map(effect -> Ops.entry(effect).tuple())
-                    .toList();
-            List<Tuple> owed = outputs.state().staged().owedBy(stage, bag.getKey()).stream()
+            List<Effect> asked = commandsAmong(bag.getValue());
+            List<Op> owed = outputs.state().staged().owedBy(stage, bag.getKey());
+            List<Claim> rivals = Lists.only(outputs.claims().on(bag.getKey()), claim -> stage.equals(claim.follows()));
+            if (commands.delivers()) {
+                Predicate<Op> isAsked =
+                        op -> Lists.any(asked, effect -> LeftOut.isAtThePlaceOf(commands.op(effect), op));
+                owed = Lists.only(owed, isAsked);
+                rivals = Lists.only(
+                        rivals,
+                        claim ->
+                                Lists.any(commandsAmong(claim.effects()), effect -> isAsked.test(commands.op(effect))));
+            }
+            List<Tuple> tuples = owed.stream()
                     .map(op -> Protos.tuple(op.getEntry().getTuple()))
                     .toList();
-            if (!owed.equals(asked)
-                    || Lists.any(outputs.claims().on(bag.getKey()), claim -> stage.equals(claim.follows()))) {
+            List<Tuple> askedTuples =
+                    asked.stream().map(effect -> Ops.entry(effect).tuple()).toList();
+            if (!rivals.isEmpty() || !tuples.equals(askedTuples)) {
                 return new Judgment.Refuse(
                         Judgment.Plain.SPENT_STAGE,
                         bag.getKey(),
@@ -53,26 +61,23 @@ final class StageClause {
         return null;
     }
 
-    /** A device that has just returned is given a left-out hold before any command that would move the output without it. */
-    private static boolean goesFirst(BuildingOutputs outputs, Op owed, Op command) {
-        return owed.getVerb() == Verb.HOLD
-                && Ops.writes(command)
-                && !Ops.replaces(command, owed)
-                && LeftOut.absence(outputs.state(), owed.getBag()) == null
-                && outputs.nowUs() - outputs.state().device(owed.getBag()).diagnosedUs() < KEPT_US;
+    /** Those that have lines. */
+    private static List<Effect> commandsAmong(List<Effect> effects) {
+        return Lists.only(
+                effects,
+                effect ->
+                        effect.eventual().writes() && !(effect instanceof Effect.Hold hold && hold.preempts() != null));
     }
 
-    /** Only a {@code safety} transaction passes an owed command, and only one of lower priority. One that awaits a proof keeps nothing. */
+    /** Only a {@code safety} transaction passes an owed command, and only one of lower priority. One that awaits a proof or is left out keeps nothing. */
     static Judgment.@Nullable Objection kept(BuildingOutputs outputs, Commands commands, WorkKind kind) {
         for (Effect effect : kind.finishesACommit() ? List.<Effect>of() : commands.step()) {
             for (Output.Owed owed : outputs.get(effect).owed()) {
                 StagedPart part = owed.part();
                 if (!part.getAwaitsProof()
                         && (!commands.isSafety() || part.getUrgency() == Urgency.SAFETY)
-                        && (LeftOut.is(part)
-                                ? goesFirst(outputs, owed.op(), commands.op(effect))
-                                : !part.hasCommittedSteadyUs()
-                                        || outputs.nowUs() - part.getCommittedSteadyUs() < KEPT_US)) {
+                        && !LeftOut.is(part)
+                        && (!part.hasCommittedSteadyUs() || outputs.nowUs() - part.getCommittedSteadyUs() < KEPT_US)) {
                     return new Judgment.Wait(new Judgment.Kept(effect), effect.bag(), Judgment.Kept.WORDS);
                 }
             }

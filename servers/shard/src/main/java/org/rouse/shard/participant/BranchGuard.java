@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
@@ -26,6 +27,7 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.Ops;
 
 /** Puts branches before the {@link Judge}, as they bind and again with their votes, and carries out what it says. */
@@ -169,6 +171,13 @@ final class BranchGuard {
     private Progress stopFor(Branch branch, Judgment.Objection objection) {
         Judgment.Cause cause = objection.cause();
         boolean waits = objection instanceof Judgment.Wait;
+        DeviceSpec behind = waits && LeftOut.isBehind(context.state(), objection.bag())
+                ? context.plan().devices().get(objection.bag())
+                : null;
+        Progress absence = behind == null ? null : reach.awaitCatchUp(branch, behind);
+        if (absence != null && cause == Judgment.Plain.BEHIND) {
+            return absence;
+        }
         Progress.Builder why = branch.progress(waits ? Progress.Status.UNREADY : Progress.Status.FAILED)
                 .setReason(Reason.NOK)
                 .setBag(objection.bag())
@@ -178,7 +187,7 @@ final class BranchGuard {
                         case HOLD -> why.setHeld(true);
                         case OUT_OF_SERVICE -> why;
                         case LATE_HOLD -> why.setStatus(Progress.Status.LOST).setReason(Reason.DEADLINE);
-                        case SAFETY_COMMAND, SPENT_STAGE -> why.setReason(Reason.DEADLINE);
+                        case SAFETY_COMMAND, SPENT_STAGE, BEHIND -> why.setReason(Reason.DEADLINE);
                         case ROOM -> waits ? why.setStatus(Progress.Status.UNMET) : why;
                     })
                     .build();
@@ -268,6 +277,11 @@ final class BranchGuard {
             @Override
             public long answeredUs(String device) {
                 return reach.answeredUs(device);
+            }
+
+            @Override
+            public boolean isStopped(String device, String point) {
+                return reach.returning.isStopped(device, point);
             }
         });
     }

@@ -140,7 +140,7 @@ final class DeviceOrders {
                         .setLogged(context.state().device(device.getName()).loggedSample()));
     }
 
-    /** No part can commit until the device has accepted this, so every repeat of it has the same tuples. */
+    /** No part can commit until the device has accepted this, so every repeat of it has the same tuples, with what is left of their time. */
     void welcome(DeviceSpec device) {
         DeviceState state = context.state().device(device.getName());
         Welcome.Builder welcome = Welcome.newBuilder()

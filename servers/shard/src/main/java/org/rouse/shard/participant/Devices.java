@@ -37,7 +37,6 @@ import org.rouse.shard.state.ConfigurationCheck;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.JoinSnapshots;
 import org.rouse.shard.state.LastingEvents;
-import org.rouse.shard.state.ReleasedHolds;
 import org.rouse.shard.state.SkippedReadings;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
@@ -235,39 +234,47 @@ public final class Devices implements Cells.Listener {
         offers.keepAWhile(bags);
     }
 
-    /** A prepared part may yet commit, and the snapshot has to include it, so the device waits for that and asks again. One with other points than the site's is given an empty snapshot, so that it stops asking, unless that would settle a part. */
+    /** A prepared part may yet commit, and the snapshot has to include it, so the device waits for that and asks again. It also waits until it has caught up. One with other points than the site's is given an empty snapshot, so that it stops asking, unless that would settle a part. */
     private void join(DeviceSpec device, DeviceState state, long nonce, boolean isMarked) {
-        if (state.incarnation() == 0 || state.mustJoin() || state.nonce() != nonce) {
-            boolean waits = joinOrder.waits(device.getName());
-            if (waits) {
-                reach.keptFromJoining(device);
-            } else {
-                voteCounter.wiped(device);
-            }
-            if (!claims.parts(device.getName()).isEmpty()
-                    || (!state.fits() && state.pendingCount() > 0)
-                    || waits
-                    || ReleasedHolds.keepFromJoining(context.state(), device.getName())
-                    || !mayJoin(device)) {
-                return;
-            }
-            context.batteryAdmission().joined(device);
-            voteCounter.joined(device);
-            earlySamples.remove(device.getName());
-            removeEventsThatNoSnapshotCarries(device);
-            if (state.fits()) {
-                noteWhatNoSnapshotCarries(device, state);
-                recallThePause(device, state);
-            }
-            timedParts.restarted(device.getName(), context.steadyUs(), false, "joined again");
-            context.log()
-                    .record(Fact.newBuilder()
-                            .setJoined(Joined.newBuilder()
-                                    .setDevice(device.getName())
-                                    .setNonce(nonce)
-                                    .setMarked(isMarked && context.clusterVersion() >= 6)));
-            context.wakeups().signal(device.getName());
+        boolean isBehind = reach.returning.keepsFromJoining(device);
+        boolean isRepeated = state.incarnation() > 0 && !state.mustJoin() && state.nonce() == nonce;
+        if (isRepeated && (!isBehind || state.loggedSample() > 0)) {
+            orders.welcome(device);
+            return;
         }
+        boolean waits = joinOrder.waits(device.getName());
+        if (!waits) {
+            voteCounter.wiped(device);
+        }
+        if (!isRepeated && (waits || isBehind)) {
+            reach.keptFromJoining(device);
+        } else if (claims.parts(device.getName()).isEmpty()
+                && (state.fits() || state.pendingCount() == 0)
+                && mayJoin(device)) {
+            // A welcome that has become stale may still arrive. Another incarnation, which no device can accept, makes
+            // it void.
+            admit(device, state, isRepeated ? ~nonce : nonce, isMarked);
+        }
+    }
+
+    private void admit(DeviceSpec device, DeviceState state, long nonce, boolean isMarked) {
+        reach.joined(device);
+        context.batteryAdmission().joined(device);
+        voteCounter.joined(device);
+        earlySamples.remove(device.getName());
+        removeEventsThatNoSnapshotCarries(device);
+        if (state.fits()) {
+            noteWhatNoSnapshotCarries(device, state);
+            recallThePause(device, state);
+        }
+        timedParts.restarted(device.getName(), context.steadyUs(), false, "joined again");
+        context.log()
+                .record(Fact.newBuilder()
+                        .setJoined(Joined.newBuilder()
+                                .setDevice(device.getName())
+                                .setNonce(nonce)
+                                .setMarked(isMarked && context.clusterVersion() >= 6)));
+        context.wakeups().signal(device.getName());
         orders.welcome(device);
     }
 

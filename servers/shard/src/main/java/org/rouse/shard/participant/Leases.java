@@ -24,7 +24,6 @@ import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Leased;
 import org.rouse.shard.state.ActuatorPositions;
 import org.rouse.shard.state.DeviceState;
-import org.rouse.shard.state.ReleasedHolds;
 
 /**
  * Lets one gateway at a time write to a piece of wired equipment, and logs what it has written. By that, a gateway without its
@@ -47,6 +46,7 @@ public final class Leases implements Cells.Listener {
 
     private final LeaderContext context;
     private final Cells cells;
+    private final ReturningDevices returning;
     private final Cells.Listener next;
     private final RewriteOrder rewrites;
 
@@ -56,7 +56,8 @@ public final class Leases implements Cells.Listener {
     /** It was {@code askedUs} on the gateway's clock. */
     private record Request(long askedUs, long cameUs, List<LostCommand> lost, Set<String> readSince) {}
 
-    public Leases(LeaderContext context, Cells cells, Cells.Listener next) {
+    public Leases(LeaderContext context, Cells cells, ReturningDevices returning, Cells.Listener next) {
+        this.returning = returning;
         this.context = context;
         this.cells = cells;
         this.next = next;
@@ -204,9 +205,8 @@ public final class Leases implements Cells.Listener {
                 .setLastsMs(LASTS_MS)
                 .addAllWithheld(withheldPoints);
         request.lost.stream()
+                .filter(lost -> !withheldPoints.contains(lost.getPoint()) && returning.withholds(device, lost))
                 .map(LostCommand::getPoint)
-                .filter(point -> !withheldPoints.contains(point)
-                        && ReleasedHolds.awaitsARelease(context.state(), device.getName(), point))
                 .forEach(lease::addWithheld);
         device.getPointsList().stream()
                 .map(PointSpec::getName)

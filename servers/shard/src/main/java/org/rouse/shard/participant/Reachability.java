@@ -1,5 +1,7 @@
 package org.rouse.shard.participant;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,14 +9,19 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.DeviceSpec;
+import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.Urgency;
+import org.rouse.rules.AbleLines;
 import org.rouse.rules.matching.Effect;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.interlock.JoinOrder;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.JoinSnapshots;
+import org.rouse.shard.state.LeftOut;
+import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 
 /**
@@ -27,7 +34,12 @@ final class Reachability {
     private static final long ROUND_US = 500_000;
 
     private static final long RENEW_BELOW_US = 5_500_000;
+    /** Firmware that is given no answer asks to join again after at most one and a half times 15 s. */
+    private static final long JOINS_REPEAT_WITHIN_US = 25_000_000;
+
     private static final int MEETING_SLACK_MS = 1_000;
+
+    final ReturningDevices returning;
 
     private final LeaderContext context;
     private final Cells cells;
@@ -47,31 +59,97 @@ final class Reachability {
         this.cells = cells;
         this.orders = orders;
         joinOrder = new JoinOrder(context);
+        returning = new ReturningDevices(context);
     }
 
     /**
-     * Whether an interlock keeps the device from joining, and these effects only give it commands that let it join. It cannot vote
+     * Whether the device is kept from joining, and these effects only give it commands that let it join or catch up. It cannot vote
      * before it has joined, so its recent request to join stands for its vote, and its snapshot carries the commands.
      */
     boolean joinsBy(Branch branch, DeviceSpec device, List<Effect> effects) {
-        Long askedUs = askedToJoin.get(device.getName());
-        if (askedUs == null || context.steadyUs() - askedUs > PROBE_EVERY_US || !joinOrder.waits(device.getName())) {
+        String name = device.getName();
+        Long askedUs = askedToJoin.get(name);
+        if (askedUs == null || context.steadyUs() - askedUs > PROBE_EVERY_US) {
             return false;
         }
-        List<Effect> own = effects.stream()
-                .filter(effect -> effect.bag().equals(device.getName()))
-                .toList();
-        return own.stream().allMatch(effect -> effect instanceof Effect.Put || effect instanceof Effect.Hold)
-                && joinOrder.wouldAdmit(
-                        device.getName(),
-                        own.stream()
-                                .map(effect -> Ops.op(effect, 0, branch.urgency))
-                                .toList());
+        List<Effect> own = Lists.only(effects, effect -> effect.bag().equals(name));
+        if (!own.stream().allMatch(effect -> effect instanceof Effect.Put || effect instanceof Effect.Hold)) {
+            return false;
+        }
+        List<Op> ops =
+                own.stream().map(effect -> Ops.op(effect, 0, branch.urgency)).toList();
+        boolean catchesUp = branch.kind == WorkKind.END_OF_HOLD
+                || (branch.follows != null && AbleLines.isOwed(branch.follows.getNumber()));
+        if (joinOrder.waits(name)) {
+            return joinOrder.wouldAdmit(name, ops) || (catchesUp && returning.keepsFromJoining(device));
+        }
+        return returning.keepsFromJoining(device)
+                && !Lists.any(ops, op -> JoinSnapshots.isFleeting(context.plan(), op));
     }
 
     void keptFromJoining(DeviceSpec device) {
         askedToJoin.put(device.getName(), context.steadyUs());
+        returning.awaited(device.getName());
         context.wakeups().signal(device.getName());
+    }
+
+    void joined(DeviceSpec device) {
+        askedToJoin.remove(device.getName());
+    }
+
+    /** Whether the device is being kept from joining, and still asks. */
+    boolean asksToJoin(String device) {
+        Long askedUs = askedToJoin.get(device);
+        return askedUs != null && context.steadyUs() - askedUs <= JOINS_REPEAT_WITHIN_US;
+    }
+
+    /** Whether an interlock keeps the device from joining, whatever it is given. */
+    boolean mustWaitToJoin(String device) {
+        return joinOrder.waits(device)
+                && (asksToJoin(device)
+                        && !returning.keepsFromJoining(
+                                requireNonNull(context.plan().devices().get(device))));
+    }
+
+    /** Seeks a device whose catch-up the branch waits for, whatever its health. Says why it could not vote now, or null. */
+    @Nullable
+    Progress awaitCatchUp(Branch branch, DeviceSpec device) {
+        returning.awaited(device.getName());
+        if (asksToJoin(device.getName())) {
+            return null;
+        }
+        String absence = absence(device);
+        if (absence != null || LeftOut.absence(context.state(), device.getName()) != null) {
+            probe(device, branch.urgency);
+        }
+        return absence == null ? null : seek(branch, List.of(device));
+    }
+
+    /**
+     * Seeks the device, and returns true once it has been sought in vain since this time. A gateway tries a device that has long been silent
+     * only seldom, unless the probe is for {@code safety}.
+     *
+     * @param isUnfit whether it counts as absent even if it answers
+     */
+    boolean isSoughtInVain(DeviceSpec device, long sinceUs, boolean isUnfit) {
+        String name = device.getName();
+        boolean seemsAbsent = isUnfit
+                || silentSince.containsKey(name)
+                || unanswered.isInDoubt(name)
+                || !cells.reaches(device)
+                || cells.halted().containsKey(device.getCell())
+                || cells.isAhead(name)
+                || (context.state().device(name).incarnation() == 0 && !asksToJoin(name));
+        long longEnoughUs =
+                device.getOnDemand() || WiredSpecs.isWired(device) ? PROBE_EVERY_US : WindowSearches.longestUs(device);
+        if (seemsAbsent && context.steadyUs() - sinceUs >= longEnoughUs) {
+            return true;
+        }
+        if (seemsAbsent || LeftOut.absence(context.state(), name) != null) {
+            probed.computeIfPresent(name, (same, lastUs) -> lastUs < sinceUs ? null : lastUs);
+            probe(device, Urgency.SAFETY);
+        }
+        return false;
     }
 
     /** A request that finds no match asks no device, and could end before the reports that wait are read. A rule is woken by them. */
@@ -224,6 +302,7 @@ final class Reachability {
             pings.forget(to);
             answered.remove(from);
             answered.remove(to);
+            askedToJoin.remove(from);
             askedToJoin.remove(to);
         });
     }

@@ -173,9 +173,12 @@ final class VoteCounter {
                         claim.reader ? null : claim.branch.stop(Progress.Status.LOST, Reason.NOK, claim.bag, WITHDREW));
     }
 
+    /** A request to join is itself the vote of a waived part. */
     void wiped(DeviceSpec device) {
-        List.copyOf(claims.parts(device.getName())).forEach(sharing::close);
-        claims.allOn(device.getName()).forEach(claim -> withdraw(claim, "the device lost its memory"));
+        Lists.only(List.copyOf(claims.parts(device.getName())), part -> !part.waived)
+                .forEach(sharing::close);
+        Lists.only(claims.allOn(device.getName()), claim -> claim.part == null || !claim.part.waived)
+                .forEach(claim -> withdraw(claim, "the device lost its memory"));
     }
 
     /** Frees the others that wait with it: they should not spend their batteries, nor keep a hot tuple, on its account. */

@@ -81,7 +81,8 @@ public final class BuildingMoment {
             }
         }
         List<StagedPart> owed = List.copyOf(later.staged.all());
-        UnfinishedStages.Builder stages = beforeCarryingOut(later, owed);
+        UnfinishedStages.Builder stages =
+                beforeCarryingOut(later, owed).addAllPassedStages(later.earlierStages.image());
         later.staged.forgetAll();
         owed.forEach(part -> stages.addParts(part.getAwaitsProof() ? part : carryOut(later, part, storeIds)));
 

@@ -65,7 +65,9 @@ final class DeviceFacts {
         } else if (device.fits()) {
             StrandedStages.joining(state, name);
             JoinSnapshots.takeInPending(device);
-            ReleasedHolds.leaveOutOfSnapshot(state, name);
+            if (state.factVersion < LeftOut.CATCH_UP_VERSION) {
+                ReleasedHolds.leaveOutOfSnapshot(state, name);
+            }
             JoinSnapshots.conform(state, name);
         }
         interruptHolds(state, name, false);

@@ -474,6 +474,11 @@ public final class DeviceState {
         return !ActuatorHolds.isBrief(hold) || keeps(hold, steadyUs - ActuatorHolds.BRIEF_MAY_LAG_US);
     }
 
+    /** Whether it has yet to apply a part that was committed while it was owed a left-out command. */
+    public boolean isCatchingUp() {
+        return !pending.isEmpty() && pending.values().stream().anyMatch(PendingPart::getCatchesUp);
+    }
+
     /** Whether the device has shown that it took the hold, from its part or with a snapshot. */
     public boolean hasTaken(Holding hold) {
         return loggedSample > 0 && !pending.containsKey(hold.getOp().getNumber());

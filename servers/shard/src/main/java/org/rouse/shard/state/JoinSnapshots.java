@@ -52,7 +52,7 @@ public final class JoinSnapshots {
     }
 
     /** Whether the write is over so soon that it must not be played again to a device which may have carried it out. */
-    static boolean isFleeting(Plan plan, Op op) {
+    public static boolean isFleeting(Plan plan, Op op) {
         if (op.getVerb() == Verb.HOLD && HoldTerms.isBrief(op.getLastsMs())) {
             return true;
         }

@@ -128,9 +128,20 @@ public final class LeftOut {
         return Ops.replaces(one, other) && Ops.replaces(other, one);
     }
 
-    /** The lines that deliver the part. They need the device, and no hold stops them, since the rest of their commit has not waited. */
-    public static List<Line> lines(StagedPart part) {
-        return part.getOpsList().stream()
+    /** Whether the device has a part that is left out, or a hold that has ended and has yet to be released. */
+    public static boolean isBehind(ShardState state, String device) {
+        if (state.staged.leftOutDevices().contains(device)) {
+            return true;
+        }
+        DeviceState known = state.devices.get(device);
+        return known != null
+                && !known.hasPlainOutputs()
+                && Lists.any(known.holds(), hold -> hold.getOp().getToBeReleased());
+    }
+
+    /** The lines that deliver these ops. They need the device, and no hold stops them, since the rest of their commit has not waited. */
+    public static List<Line> lines(List<Op> ops) {
+        return ops.stream()
                 .map(op -> Ops.line(op.toBuilder()
                         .clearIfAble()
                         .setUnderHolds(op.getVerb() != Verb.RELEASE)
@@ -234,11 +245,6 @@ public final class LeftOut {
                             Ops.point(command),
                             output -> output.withLesserHoldsToBeReleased(state.factVersion >= CATCH_UP_VERSION));
         }
-    }
-
-    /** Whether the output has yet to be given any left-out command. */
-    public static boolean isOwedTo(ShardState state, String device, String point) {
-        return !owedTo(state, device, point).isEmpty();
     }
 
     /** A left-out {@code safety} put has no releases until it is delivered. The lower holds that wait after {@code then} must end now. */

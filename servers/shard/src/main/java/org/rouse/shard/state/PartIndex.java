@@ -24,6 +24,7 @@ final class PartIndex {
     private final Map<String, Bag> byBag = new LinkedHashMap<>();
     private final Map<TxnId, List<Slot>> byTxn = new LinkedHashMap<>();
     private final Map<String, Integer> leftOutCounts = new LinkedHashMap<>();
+    private final Map<TxnId, Integer> leftOutByTxn = new LinkedHashMap<>();
     private long heapBytes;
 
     /** One part's place, which stays while the part changes. */
@@ -69,6 +70,10 @@ final class PartIndex {
 
     Set<TxnId> transactions() {
         return Collections.unmodifiableSet(byTxn.keySet());
+    }
+
+    boolean hasAnyOf(TxnId txn) {
+        return byTxn.containsKey(txn) || leftOutByTxn.containsKey(txn);
     }
 
     List<StagedPart> partsOn(String bag) {
@@ -121,6 +126,7 @@ final class PartIndex {
         count(slot, bag);
         if (LeftOut.is(part)) {
             leftOutCounts.merge(part.getBag(), 1, Integer::sum);
+            leftOutByTxn.merge(part.getStage().getTxn(), 1, Integer::sum);
             return;
         }
         List<Slot> slots = byTxn.computeIfAbsent(part.getStage().getTxn(), any -> new ArrayList<>(2));
@@ -149,6 +155,7 @@ final class PartIndex {
         }
         if (LeftOut.is(part)) {
             leftOutCounts.computeIfPresent(part.getBag(), (any, count) -> count == 1 ? null : count - 1);
+            leftOutByTxn.computeIfPresent(part.getStage().getTxn(), (any, count) -> count == 1 ? null : count - 1);
         } else {
             byTxn.computeIfPresent(part.getStage().getTxn(), (any, slots) -> {
                 slots.remove(slot);
@@ -161,6 +168,7 @@ final class PartIndex {
         byBag.clear();
         byTxn.clear();
         leftOutCounts.clear();
+        leftOutByTxn.clear();
         heapBytes = 0;
     }
 

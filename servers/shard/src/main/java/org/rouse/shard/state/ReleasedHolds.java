@@ -11,8 +11,6 @@ import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Verb;
-import org.rouse.rules.AbleLines;
-import org.rouse.rules.Fitness;
 import org.rouse.shard.proto.Holding;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
@@ -20,40 +18,11 @@ import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /**
- * Keeps a hold whose release was {@linkplain LeftOut left out} from a device that has lost its commands, and is given them again.
- *
- * <p>An interlock may keep the release back for good, and the device then needs the hold. So this is done only if what is owed leaves
- * the output at values that meet no further line of an interlock.
+ * What a join did about {@linkplain LeftOut left-out} releases in entries of cluster version 6. It is kept for their replay: a leader now
+ * delivers what is owed before the join.
  */
-public final class ReleasedHolds {
+final class ReleasedHolds {
     private ReleasedHolds() {}
-
-    /** Whether wired equipment is to be written nothing at this point until the release has been delivered. */
-    public static boolean awaitsARelease(ShardState state, String name, String point) {
-        List<Op> owed = owedTo(state, name);
-        return Lists.any(state.device(name).output(point).holds(), hold -> isReleased(hold, owed))
-                && !mayBeUnsafe(state, name, point, owed);
-    }
-
-    /**
-     * Whether the device's request to join has to wait, as no snapshot is known to be right. Another building may have committed a
-     * release. Or the device is out of service after a pause: if it has kept its commands it must not move, and if not it must not get the hold.
-     */
-    public static boolean keepFromJoining(ShardState state, String name) {
-        DeviceState device = state.device(name);
-        if (device.hasPlainOutputs()) {
-            return false;
-        }
-        List<Op> inDoubt = state.prepared.values().stream()
-                .flatMap(share -> share.getOpsList().stream()
-                        .filter(op -> op.getBag().equals(name) && AbleLines.isOwed(op.getStage()))
-                        .map(op -> PriorityLayers.asPlayed(op, share.getUrgency())))
-                .toList();
-        return Lists.any(inDoubt, op -> Lists.any(device.holds(), hold -> ends(op, hold)))
-                || (device.beforeResume != null
-                        && LeftOut.absence(state, name) == Fitness.OUT_OF_SERVICE
-                        && changeTheSnapshot(state, name, owedTo(state, name)));
-    }
 
     /**
      * Takes all that is owed into the snapshot, since a release alone would uncover a value that a put has replaced or a hold is to cover.

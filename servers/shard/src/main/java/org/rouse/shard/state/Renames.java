@@ -90,6 +90,7 @@ final class Renames {
                 .forEach(bag -> withStoreBags.put(bag.getFrom(), bag.getTo()));
         state.serviceMarks.rename(renames);
         state.staged.rename(withStoreBags);
+        state.earlierStages.rename(renames);
         return new Plan(renamed.build(), old);
     }
 }

@@ -72,6 +72,9 @@ public final class SavedStages {
                 state.staged.add(restored(state, part, steadyUs, wallUs));
             }
         }
+        state.earlierStages.restore(Lists.only(
+                saved.getPassedStagesList(),
+                passed -> state.factVersion >= LeftOut.CATCH_UP_VERSION && state.staged.hasAnyOf(passed.getTxn())));
         saved.getDeliveriesList().stream()
                 .map(delivery -> delivery.toBuilder()
                         .clearSpreads()

@@ -55,6 +55,7 @@ public final class ShardState {
     final OperatorNotes notes = new OperatorNotes();
     final ServiceMarks serviceMarks = new ServiceMarks();
     final StagedParts staged = new StagedParts(this);
+    final EarlierStages earlierStages = new EarlierStages(this);
     final Parcels parcels = new Parcels();
     final UnappliedParts unapplied = new UnappliedParts();
     /** A device's counters are lost with its name, so these are noted before each change of the site. */
@@ -267,7 +268,7 @@ public final class ShardState {
 
     /** Of the tuples in this building's own bags. */
     public long ownHeapBytes() {
-        return shardBags.heapBytes() - copies.heapBytes();
+        return shardBags.heapBytes() - copies.heapBytes() + earlierStages.heapBytes();
     }
 
     public FedLags lags() {
@@ -288,6 +289,10 @@ public final class ShardState {
 
     public StagedParts staged() {
         return staged;
+    }
+
+    public EarlierStages earlierStages() {
+        return earlierStages;
     }
 
     public UnappliedParts unapplied() {

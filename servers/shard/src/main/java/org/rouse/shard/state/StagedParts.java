@@ -406,8 +406,18 @@ public final class StagedParts {
         index.clear();
     }
 
+    /** Whether the commit has a part here, even one that is left out. */
+    boolean hasAnyOf(TxnId txn) {
+        return index.hasAnyOf(txn);
+    }
+
     void endFact(ShardState.Listener listener) {
         if (!changed.isEmpty()) {
+            for (TxnId txn : changed) {
+                if (!hasAnyOf(txn)) {
+                    state.earlierStages.forget(txn);
+                }
+            }
             changed.forEach(listener::stagesChanged);
             changed.clear();
         }

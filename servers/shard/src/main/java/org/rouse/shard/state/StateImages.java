@@ -33,6 +33,7 @@ public final class StateImages {
                 .addAllPrepared(state.prepared.values())
                 .addAllServiceMarks(state.serviceMarks.all())
                 .addAllStaged(state.staged.all())
+                .addAllPassedStages(state.earlierStages.image())
                 .addAllParcels(state.parcels.all())
                 .addAllReceipts(state.parcels.receipts())
                 .setCommitted(state.committed)
@@ -99,6 +100,7 @@ public final class StateImages {
         state.figures.readFrom(image);
         state.highest = image.getHighest();
         image.getStagedList().forEach(state.staged::add);
+        state.earlierStages.restore(image.getPassedStagesList());
         image.getParcelsList().forEach(state.parcels::add);
         state.parcels.setReceipts(image.getReceiptsList());
         state.notes.readFrom(image);

@@ -110,6 +110,10 @@ final class TransactionFacts {
                         decided.getDecision().getRule(),
                         decided.getSteadyUs());
             }
+            state.earlierStages.note(
+                    follows == null ? txn : follows.getTxn(),
+                    ops,
+                    follows == null && state.staged.hasAnyOf(txn) ? state.earlierStages.abroad(ops) : List.of());
             ProofWaits.committed(state, decided);
             SafetyCommands.note(
                     state,
@@ -207,6 +211,10 @@ final class TransactionFacts {
                         resolved.getSteadyUs());
                 StageTimings.promise(state, prepared.getTxn(), resolved.getTimingsList());
             }
+            state.earlierStages.note(
+                    prepared.hasFollows() ? prepared.getFollows().getTxn() : prepared.getTxn(),
+                    ops,
+                    prepared.getEarlierAbroadList());
         }
     }
 
@@ -264,6 +272,9 @@ final class TransactionFacts {
                 continue;
             }
             List<TupleData> earlier = EarlierOutputs.before(state, op);
+            boolean catchesUp = state.factVersion >= LeftOut.CATCH_UP_VERSION
+                    && op.getNumber() > 0
+                    && LeftOut.isBehind(state, op.getBag());
             if (op.getVerb() == Verb.GET) {
                 state.take(op.getBag(), op.getEntry().getId());
             } else if (op.getVerb() == Verb.PUT) {
@@ -279,7 +290,8 @@ final class TransactionFacts {
             }
             DeviceState device = bag.device(state);
             if (op.getNumber() > 0 && device != null) {
-                DeviceFacts.pend(state, op.getBag(), pending(state, device, op, txn, urgency, steadyUs, earlier));
+                DeviceFacts.pend(
+                        state, op.getBag(), pending(state, device, op, txn, urgency, steadyUs, earlier, catchesUp));
             }
             if (supersedes) {
                 state.staged.written(op, ops, txn, follows);
@@ -297,7 +309,8 @@ final class TransactionFacts {
             TxnId txn,
             Urgency urgency,
             long steadyUs,
-            List<TupleData> earlier) {
+            List<TupleData> earlier,
+            boolean catchesUp) {
         PendingPart.Builder part = PendingPart.newBuilder()
                 .setNumber(op.getNumber())
                 .setTxn(txn)
@@ -305,6 +318,7 @@ final class TransactionFacts {
                 .setUrgency(urgency);
         if (state.factVersion >= 3) {
             PendingPart earlierOps = device.pending.get(op.getNumber());
+            part.setCatchesUp(catchesUp || (earlierOps != null && earlierOps.getCatchesUp()));
             part.setFleeting(
                     (earlierOps != null && earlierOps.getFleeting()) || JoinSnapshots.isFleeting(state.plan, op));
         }

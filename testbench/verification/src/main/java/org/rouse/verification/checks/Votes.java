@@ -169,14 +169,35 @@ public final class Votes {
                             first.commit().attempt(),
                             attempt);
                 }
-                if (lock == null) {
+                if (lock == null && !catchesUpByItsJoin(history, part)) {
                     findings.add(
                             device.name() + " had not locked its part when " + attempt.txn() + " committed", attempt);
-                } else if (!lock.wiped() && lock.endUs(Spans.FOREVER_US) + history.slackUs() < attempt.decidedUs()) {
+                } else if (lock != null
+                        && !lock.wiped()
+                        && lock.endUs(Spans.FOREVER_US) + history.slackUs() < attempt.decidedUs()) {
                     findings.add(device.name() + " unlocked before the commit", lock.taken(), lock.ended(), attempt);
                 }
             }
         }
+    }
+
+    /** A blank device can lock nothing. If it was left out before, its request to join is its vote for lasting commands. */
+    private static boolean catchesUpByItsJoin(History history, CommittedPart part) {
+        DeviceHistory device = part.device();
+        long begunUs = part.commit().begunUs();
+        long decidedUs = part.commit().decidedUs();
+        int joins = DeviceHistory.countUpTo(device.restores(), decidedUs);
+        int wipes = DeviceHistory.countUpTo(device.wipes(), decidedUs);
+        boolean isBlank = joins == 0
+                || (wipes > 0
+                        && device.wipes().get(wipes - 1).atUs()
+                                >= device.restores().get(joins - 1).atUs());
+        return isBlank
+                && part.ops().stream().allMatch(op -> op.writes() && device.role(op.tuple()) == Point.Role.ACTUATOR)
+                && history.commits().stream()
+                        .filter(commit -> commit.begunUs() <= begunUs)
+                        .flatMap(commit -> commit.attempt().ops().stream())
+                        .anyMatch(op -> op.isOwed() && op.bag().equals(device.name()));
     }
 
     private static boolean onlyReadsSensors(CommittedPart part) {

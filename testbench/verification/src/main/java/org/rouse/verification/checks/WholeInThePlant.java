@@ -67,10 +67,23 @@ final class WholeInThePlant {
             if (op.verb() == RecordedOp.Verb.PUT
                     && candidates.stream().allMatch(source -> source.priority() == Priority.SAFETY)
                     && states.get(0).holds().stream()
-                            .anyMatch(hold -> HoldStack.priority(hold.op()) != Priority.SAFETY)) {
+                            .anyMatch(hold -> HoldStack.priority(hold.op()) != Priority.SAFETY
+                                    && !cameAfterItWasLeftOut(hold, op, part.commit()))) {
                 report(part, "kept a lesser hold after the safety put " + op.tuple());
             }
         }
+    }
+
+    /** A left-out put counts from the commit that left it out, so its delivery ends no newer hold. */
+    private boolean cameAfterItWasLeftOut(HoldStack.Hold hold, RecordedOp put, Commit delivery) {
+        Commit holder = plant.outputOf(put).originOf(hold);
+        return delivery.isDelivery()
+                && holder != null
+                && history.commits().stream()
+                        .filter(commit -> commit.origin().equals(delivery.origin()) && commit.index() < holder.index())
+                        .filter(commit -> commit.writtenStage() == delivery.writtenStage())
+                        .flatMap(commit -> commit.attempt().ops().stream())
+                        .anyMatch(op -> op.isOwed() && op.bag().equals(put.bag()));
     }
 
     /** Another transaction's hold that was there before the command, and that the mere passing of time let drive the output in its place. */

@@ -1,0 +1,178 @@
+package org.rouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.messages.proto.Urgency.NORMAL;
+import static org.rouse.messages.proto.Urgency.SAFETY;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.messages.proto.Alarm;
+import org.rouse.record.DeviceLine;
+import org.rouse.record.FaultLine.Target;
+import org.rouse.scenario.Fault.Action;
+
+/** Left-out commands of several stages are delivered in the order of {@code then}. */
+class ReturnOrderTest {
+    private static final String VALVE_THEN_FAN =
+            "put b2/valve (\"open\", 1) if able; then; put b1/fan (\"speed\", 80) if able";
+    private static final String DAMPER_THEN_FAN =
+            "put b1/damper (\"open\", 1) if able; then; put b1/fan (\"speed\", 80) if able";
+
+    /** The valve has no wake-up receiver, and is in the other building. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "put b1/notes (1); "})
+    void aFanWaitsForTheValveOfAnotherBuilding(String home, @TempDir Path folder) throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.withoutGateways(() -> {
+            shop.pass(30);
+            shop.commit(home + VALVE_THEN_FAN);
+            shop.pass(5);
+        });
+        shop.pass(30);
+
+        assertThat(shop.moves()).containsExactly("b2/valve 1", "b1/fan 80");
+    }
+
+    @Test
+    void aValveWaitsForTheFanOfItsCommitsHome(@TempDir Path folder) throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.campus.fault(Target.DEVICE, "b1/fan", Action.JAM, true);
+        shop.campus.fault(Target.DEVICE, "b2/valve", Action.FAULT, true);
+        shop.pass(5);
+        shop.commit("put b1/fan (\"speed\", 80) if able; then; put b2/valve (\"open\", 1) if able");
+        shop.pass(20);
+
+        shop.campus.fault(Target.DEVICE, "b2/valve", Action.FAULT, false);
+        shop.pass(3);
+        shop.campus.fault(Target.DEVICE, "b1/fan", Action.JAM, false);
+        shop.pass(30);
+
+        assertThat(shop.moves()).containsExactly("b1/fan 80", "b2/valve 1");
+    }
+
+    @Test
+    void aFanGoesAheadOnceTheValveIsFoundAbsentAgain(@TempDir Path folder) throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.withoutGateways(() -> {
+            shop.pass(30);
+            shop.commit(VALVE_THEN_FAN);
+            shop.campus.fault(Target.DEVICE, "b2/valve", Action.KILL, true);
+        });
+        shop.pass(30);
+
+        assertThat(shop.moves()).containsExactly("b1/fan 80");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"failover", "restore"})
+    void theOrderOutlastsALeaderAPauseAndARestore(String meanwhile, @TempDir Path folder) throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.withoutGateways(() -> {
+            shop.pass(30);
+            shop.commit(VALVE_THEN_FAN);
+            shop.pass(5);
+            if (meanwhile.equals("failover")) {
+                shop.restartLeaderOf("b1");
+            } else {
+                shop.restore(shop.backUp());
+                shop.resume();
+            }
+        });
+        shop.pass(60);
+
+        assertThat(shop.moves()).filteredOn(move -> !move.endsWith(" 0")).containsExactly("b2/valve 1", "b1/fan 80");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "put b1/damper (\"open\", 2) if able"})
+    void aFanWaitsForADamperThatReturnsAMomentLaterEvenIfItsCommandWasReplaced(String newer) {
+        EditedCampus site = withoutDamperAndFan(DAMPER_THEN_FAN, newer);
+
+        returnFanThenDamper(site);
+
+        assertThat(order(site)).containsExactly("b1/damper", "b1/fan");
+    }
+
+    @Test
+    void theOrderFollowsARename() {
+        EditedCampus site = withoutDamperAndFan(DAMPER_THEN_FAN);
+        site.apply(IfAbleTest.POINTS.replace("b1/damper", "b1/flap"), "", Map.of("b1/flap", "b1/damper"));
+        site.pass(5);
+
+        returnFanThenDamper(site);
+
+        assertThat(order(site)).containsExactly("b1/damper", "b1/fan");
+    }
+
+    @Test
+    void aWipedFanJoinsOnlyAfterTheDamperHasMoved() {
+        EditedCampus site = withoutDamperAndFan(DAMPER_THEN_FAN);
+        site.device("b1/fan", Action.WIPE, true);
+        site.device("b1/fan", Action.WIPE, false);
+
+        returnFanThenDamper(site);
+
+        assertThat(order(site)).containsExactly("b1/damper", "b1/fan");
+    }
+
+    @Test
+    void inACircleTheLowerCommitGivesWayWithAnAlarm() {
+        EditedCampus site = withoutDamperAndFan();
+        site.submit("b1", SAFETY, "put b1/damper (\"open\", 1) if able; then; hold b1/fan (\"speed\", 80) if able");
+        site.submit(
+                "b1",
+                NORMAL,
+                "hold b1/fan (\"speed\", 0) under holds if able; then; hold b1/damper (\"open\", 1) under holds if able");
+
+        returnFanThenDamper(site);
+
+        assertThat(order(site)).containsExactly("b1/damper", "b1/fan");
+        assertThat(site.alarms("b1", "out-of-order"))
+                .extracting(Alarm::getSubject)
+                .containsExactly("b1/damper");
+        assertThat(site.alarms("b1", "left-out")).isEmpty();
+    }
+
+    @Test
+    void inACircleAcrossBuildingsTheOlderCommitGivesWay(@TempDir Path folder) throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.withoutGateways(() -> {
+            shop.pass(30);
+            shop.commit("put b1/fan (\"speed\", 5) if able; then; hold b2/valve (\"open\", 1) if able");
+            shop.pass(5);
+            shop.commit("put b2/valve (\"open\", 2) under holds if able; then; hold b1/fan (\"speed\", 80) if able");
+            shop.pass(5);
+        });
+        shop.pass(30);
+
+        assertThat(shop.moves()).containsExactly("b2/valve 1", "b1/fan 80");
+        assertThat(shop.alarms("b2")).contains("out-of-order");
+        assertThat(shop.alarms("b1")).doesNotContain("out-of-order", "left-out");
+    }
+
+    private static EditedCampus withoutDamperAndFan(String... commits) {
+        EditedCampus site = new EditedCampus(IfAbleTest.POINTS, "");
+        List.of("b1/damper", "b1/fan").forEach(device -> site.device(device, Action.FAULT, true));
+        site.pass(5);
+        Stream.of(commits).filter(lines -> !lines.isEmpty()).forEach(site::commit);
+        return site;
+    }
+
+    private static void returnFanThenDamper(EditedCampus site) {
+        site.device("b1/fan", Action.FAULT, false);
+        site.pass(3);
+        site.device("b1/damper", Action.FAULT, false);
+        site.pass(30);
+    }
+
+    private static List<String> order(EditedCampus site) {
+        return site.lines(DeviceLine.Event.ACT).map(DeviceLine::device).toList();
+    }
+}
