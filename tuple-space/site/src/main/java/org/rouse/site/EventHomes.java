@@ -1,6 +1,7 @@
 package org.rouse.site;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,10 +9,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.rouse.rules.Expression;
+import org.rouse.rules.Contest;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
-import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.RuleText;
 import org.rouse.tuples.Value;
@@ -25,9 +25,10 @@ final class EventHomes {
     private final List<Taker> takers = new ArrayList<>();
 
     /** {@code gets} has the rule's first {@code get} of each device's events, in the order of their names. */
-    private record Taker(Rule rule, Map<String, Line> gets, List<Contest> contests, String file, int line) {}
+    private record Taker(Rule rule, Map<String, Line> gets, List<DeviceContest> contests, String file, int line) {}
 
-    private record Contest(String source, Priority priority, String output, Expression point) {}
+    /** A contest among the events of one device. */
+    private record DeviceContest(String source, Contest contest) {}
 
     private record Discard(String rule, String home, Point point, Line.Seek get) {
         boolean contradicts(Discard other) {
@@ -59,25 +60,20 @@ final class EventHomes {
         if (gets.isEmpty() || rule.watchOnly()) {
             return;
         }
-        List<Contest> contests = new ArrayList<>();
-        for (Line line : rule.lines()) {
-            if (line instanceof Line.Put put && inventory.device(put.bag()) != null) {
-                for (String source : gets.keySet()) {
-                    contests.add(new Contest(
-                            source, rule.priority(), put.bag(), put.fields().get(0)));
-                }
-            }
+        List<DeviceContest> contests = new ArrayList<>();
+        for (Contest contest : Contest.of(rule, bag -> inventory.device(bag) != null)) {
+            gets.keySet().forEach(source -> contests.add(new DeviceContest(source, contest)));
         }
         takers.add(new Taker(rule, gets, contests, file, number));
     }
 
     /** A rule's home can depend on any of the site's bags, so this comes after all rules. */
-    void report(RuleHomes homes, SiteFindings mistakes) {
-        Map<Contest, Map<String, Taker>> firstByHome = new HashMap<>();
+    void report(RuleHomes homes, SiteFindings mistakes, SiteFindings warnings) {
+        Map<DeviceContest, Map<String, Taker>> firstByHome = new HashMap<>();
         for (Taker taker : takers) {
             String home = homes.of(taker.rule);
-            taker.contests.forEach(contest -> firstByHome
-                    .computeIfAbsent(contest, any -> new LinkedHashMap<>())
+            taker.contests.forEach(each -> firstByHome
+                    .computeIfAbsent(each, any -> new LinkedHashMap<>())
                     .putIfAbsent(home, taker));
         }
         for (Taker taker : takers) {
@@ -86,7 +82,30 @@ final class EventHomes {
                 mistakes.stricter().add(taker.file, taker.line, "homes", () -> objection);
             }
         }
+        warnOfButtonsApart(homes, warnings);
         refuseLastingDiscards(homes, mistakes);
+    }
+
+    /** Events of different devices are in order unless one building falls behind the other, so that is only a warning. */
+    private void warnOfButtonsApart(RuleHomes homes, SiteFindings warnings) {
+        Map<Contest, Taker> firsts = new HashMap<>();
+        for (Taker taker : takers) {
+            for (Contest contest : Contest.of(taker.rule, bag -> inventory.device(bag) != null)) {
+                Taker first = firsts.computeIfAbsent(contest, any -> taker);
+                if (!homes.of(first.rule).equals(homes.of(taker.rule))
+                        && Collections.disjoint(first.gets.keySet(), taker.gets.keySet())) {
+                    warnings.add(
+                            taker.file,
+                            taker.line,
+                            "buttons",
+                            () -> taker.rule.name() + " runs in " + homes.of(taker.rule) + " and " + first.rule.name()
+                                    + " in " + homes.of(first.rule) + ", so if one building falls behind, their events"
+                                    + " can reach " + contest.device() + " in the wrong order. If that matters, begin"
+                                    + " both whens with a line on a bag of " + Names.building(contest.device()));
+                    break;
+                }
+            }
+        }
     }
 
     /** Each building leaves an event that it has discarded to the other, so only its expiry removes it. */
@@ -122,10 +141,11 @@ final class EventHomes {
     }
 
     /** Two rivals are sent to the building of the same device, whichever of them is looked at. */
-    private static @Nullable String objection(Taker taker, String home, Map<Contest, Map<String, Taker>> firstByHome) {
-        for (Contest contest : taker.contests) {
+    private static @Nullable String objection(
+            Taker taker, String home, Map<DeviceContest, Map<String, Taker>> firstByHome) {
+        for (DeviceContest each : taker.contests) {
             for (Map.Entry<String, Taker> rival :
-                    firstByHome.getOrDefault(contest, Map.of()).entrySet()) {
+                    firstByHome.getOrDefault(each, Map.of()).entrySet()) {
                 String source = taker.gets.keySet().stream()
                         .filter(rival.getValue().gets::containsKey)
                         .findFirst()
@@ -134,7 +154,7 @@ final class EventHomes {
                     String name = taker.rule.name();
                     return name + " runs in " + home + " and "
                             + rival.getValue().rule.name() + " in " + rival.getKey()
-                            + ", so the events of " + source + " could reach " + contest.output
+                            + ", so the events of " + source + " could reach " + each.contest.device()
                             + " out of order; to run it in " + Names.building(source)
                             + ", make this the first line of " + name + "'s when: "
                             + RuleText.print(List.of(taker.gets.get(source))).strip();

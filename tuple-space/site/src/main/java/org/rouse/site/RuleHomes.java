@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rouse.rules.Contest;
+import org.rouse.rules.Interlock;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
 import org.rouse.rules.Rule;
@@ -20,7 +21,7 @@ import org.rouse.rules.SiteMap;
  *
  * <p>A counter that is not at home is held from one log write to another, with a trip each way, and its users take turns,
  * so it serves about 50 a second. At home it is bound and decided in one step. But a rule stays where it sees what it must
- * judge: the holds of an output that it watches, and the events of its rivals.
+ * judge: the holds of an output that it watches, the interlocks on those that it commands, and the events of its rivals.
  */
 public final class RuleHomes {
     private final SiteMap sites;
@@ -30,15 +31,22 @@ public final class RuleHomes {
     private final Map<String, String> moved = new HashMap<>();
 
     public RuleHomes(Site site) {
-        this(site.rules(), site.siteMap(), site::device);
+        this(site.rules(), site.interlocks(), site.siteMap(), site::device);
     }
 
-    RuleHomes(List<Rule> rules, SiteMap sites, Function<String, @Nullable SiteDevice> devices) {
+    RuleHomes(
+            List<Rule> rules,
+            List<Interlock> interlocks,
+            SiteMap sites,
+            Function<String, @Nullable SiteDevice> devices) {
         this.sites = sites;
         this.devices = devices;
+        Set<String> interlocked = new HashSet<>();
+        interlocks.forEach(interlock -> interlocked.addAll(interlock.devices()));
         for (Rule rule : rules) {
             String counting = counterBuilding(rule);
             if (counting != null
+                    && !commandsAtHome(rule, interlocked)
                     && watchedOutputs(rule, devices).stream()
                             .allMatch(line -> Names.building(line.bag()).equals(counting))) {
                 moved.put(rule.name(), counting);
@@ -69,6 +77,13 @@ public final class RuleHomes {
             }
         }
         return lines;
+    }
+
+    private boolean commandsAtHome(Rule rule, Set<String> outputs) {
+        return rule.lines().stream()
+                .anyMatch(line -> line instanceof Line.Put put
+                        && outputs.contains(put.bag())
+                        && Names.building(put.bag()).equals(sites.homeOf(rule)));
     }
 
     private static boolean takesEvents(Rule rule, Function<String, @Nullable SiteDevice> devices) {

@@ -78,7 +78,7 @@ final class EventOrder {
 
     /** Whether a firing with these effects must not begin yet. The rule is then reviewed again. */
     boolean holdsBack(List<Effect> effects) {
-        Rival first = awaited(effects);
+        Rival first = awaited(effects, false);
         heldBy = first == null ? null : first.trigger;
         if (first == null) {
             return false;
@@ -110,7 +110,7 @@ final class EventOrder {
     /** An older event may have become due since the firing began, or the firing may have bound a later event than it was meant to. */
     boolean mayCommit(@Nullable HomeTransaction firing) {
         List<Effect> takes = firing == null ? null : firing.takes();
-        return takes == null || awaited(takes) == null;
+        return takes == null || awaited(takes, true) == null;
     }
 
     void aborted(HomeTransaction firing, Decision decision) {
@@ -119,7 +119,7 @@ final class EventOrder {
         }
     }
 
-    /** A firing has ended, after the rule's own review has been put on the agenda. */
+    /** A firing has been bound or has ended, after the rule's own review has been put on the agenda. */
     void wakeWaiters() {
         waiters.forEach(trigger.firings::review);
         waiters.clear();
@@ -158,9 +158,18 @@ final class EventOrder {
     }
 
     /** Only a firing that takes several events can close a circle of waits. It does not wait for a rival that waits for it. */
-    private @Nullable Rival awaited(List<Effect> effects) {
+    private @Nullable Rival awaited(List<Effect> effects, boolean commits) {
         List<Effect.Take> events = contests.isEmpty() ? List.of() : MatchTimeline.eventsIn(effects);
-        return findOlder(events, rival -> events.size() == 1 || !rival.order.waitsFor(trigger, new HashSet<>()));
+        return findOlder(
+                events,
+                rival -> (commits || !rival.order.isInLineBefore(trigger))
+                        && (events.size() == 1 || !rival.order.waitsFor(trigger, new HashSet<>())));
+    }
+
+    /** A firing that is bound has its place in the output's line, so one for another device's event may begin behind it. */
+    private boolean isInLineBefore(Trigger newer) {
+        HomeTransaction firing = trigger.foremost();
+        return firing != null && firing.takes() != null && Collections.disjoint(trigger.taken, newer.taken);
     }
 
     private boolean waitsFor(Trigger waiter, Set<Trigger> asked) {
@@ -238,7 +247,7 @@ final class EventOrder {
         if (heldBy != null && !heldBy.equals(newer) && heldBy.owed != null) {
             return asked.add(trigger) && heldBy.order.isOnItsWayFor(newer, asked);
         }
-        return trigger.due != null || last != null || context.intake().isLimited();
+        return !trigger.isRationed && trigger.standstill() == null;
     }
 
     private boolean isShared(Reason reason, String bag, Trigger newer) {

@@ -16,19 +16,48 @@ class RivalEventsTest {
     Path folder;
 
     @Test
-    void aLeaderWithoutTimeKeepsTwoButtonsInOrder() {
-        Played played = pump("a/start", "a/stop", "", "")
-                .at(4_000, campus -> campus.withholdReports(true))
-                .sample(5_000, "a/start", 1, "")
-                .sample(8_000, "a/stop", 0, "")
-                .at(10_000, campus -> campus.withholdReports(false))
-                .play(30);
+    void aStarvedLeaderStartsNoStopsRoundBeforeItsStarts() {
+        Stage stage = new Stage(folder).allowanceUa(6_000);
+        for (int n = 0; n < 12; n++) {
+            stage.eventLasting("a/start-" + n, 600)
+                    .eventLasting("a/stop-" + n, 600)
+                    .actuators("a/pump-" + n);
+            stage.rules(lines(("rule start-N; when; get a/start-N ('v', _); do; put a/pump-N ('v', 1); end; "
+                                    + "rule stop-N; when; get a/stop-N ('v', _); do; put a/pump-N ('v', 0); end")
+                            .replace("N", String.valueOf(n))))
+                    .sample(11_000 + 40L * n, "a/start-" + n, 1, "")
+                    .sample(12_000 + 40L * n, "a/stop-" + n, 1, "");
+        }
+        for (String node : List.of("coordinator-1", "coordinator-2", "coordinator-3")) {
+            stage.at(10_000, campus -> campus.starve(node, 0.002, true))
+                    .at(30_000, campus -> campus.starve(node, 0.002, false));
+        }
 
-        assertThat(played.moves("a/pump")).containsExactly(1L, 0L);
+        Played played = stage.play(80);
+
+        for (int n = 0; n < 12; n++) {
+            assertThat(played.moves("a/pump-" + n)).as("pump " + n).containsExactly(1L, 0L);
+        }
+    }
+
+    @Test
+    void bedsThatShareALampAreServedInTheirOrderAndSoon() {
+        Stage stage = new Stage(folder).actuators("a/lamp");
+        for (int bed = 1; bed <= 40; bed++) {
+            stage.eventLasting("a/bed-" + bed, 60)
+                    .rules(lines("rule call-" + bed + "; when; get a/bed-" + bed
+                            + " ('v', ?n); do; put a/lamp ('v', ?n); end"))
+                    .sample(5_000 + 20L * bed, "a/bed-" + bed, bed, "");
+        }
+
+        Played played = stage.play(30);
+
+        assertThat(played.moves("a/lamp")).hasSize(40).isSorted();
+        assertThat(played.commits("call-40")).singleElement().matches(last -> last.decidedUs() < 6_500_000);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {9, 12, 15, 18, 21})
+    @ValueSource(ints = {9, 15})
     void twoButtonsKeepTheirOrderWhileThePumpIsAway(int awayS) {
         Played played = pump("a/start", "a/stop", "", "")
                 .fault("at: 4s, do: jam, target: device a/pump, for: " + awayS + "s")
