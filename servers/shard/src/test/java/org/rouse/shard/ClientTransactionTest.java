@@ -6,6 +6,7 @@ import static org.rouse.shard.TestCampus.decision;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -316,6 +317,23 @@ class ClientTransactionTest {
 
         assertThat(decision(comfort).getReason()).isEqualTo(Reason.OVERLOAD);
         assertThat(decision(normal).getOutcome()).isEqualTo(Outcome.COMMITTED);
+    }
+
+    @Test
+    void waitingRulesRefuseNoRequest() {
+        campus.install(IntStream.range(0, 4_000)
+                .mapToObj(rule ->
+                        "rule r" + rule + "; priority comfort; deadline 25s; when; rd a/store (1); do; rd a/count ("
+                                + rule + "); put a/tokens (1); end")
+                .toArray(String[]::new));
+        campus.submit("put a/store (1)");
+        campus.pass(1_000);
+        assertThat(campus.status("a").getUndecided()).isEqualTo(4_000);
+
+        List<ShardReply> comfort = campus.submit("comfort", "get a/store (1)", Urgency.COMFORT);
+        campus.pass(100);
+
+        assertThat(decision(comfort).getOutcome()).isEqualTo(Outcome.COMMITTED);
     }
 
     @Test

@@ -53,6 +53,48 @@ class HeapLimitsTest {
     }
 
     @Test
+    void aNeighboursOwnPartTakesNothingFromSafety() {
+        share(new HeapLimits(Long.MAX_VALUE, small, ample, ample, ample));
+        fill("a");
+        fill("b");
+
+        assertThat(run("put a/store " + LARGE, Urgency.SAFETY).getOutcome()).isEqualTo(COMMITTED);
+        assertThat(IntStream.range(0, 4).mapToObj(count -> run("put a/store " + LARGE, Urgency.SAFETY)
+                        .getOutcome()))
+                .contains(ABORTED);
+    }
+
+    @Test
+    void putsThatWaitAreChargedAtTheirCommit() {
+        share(new HeapLimits(Long.MAX_VALUE, small, ample, ample, ample));
+        String waits =
+                "get a/tokens (?t); put a/tokens (?t); then when rd a/co2 (\"v\", > 5) within 1h; put a/store " + LARGE;
+
+        assertThat(IntStream.range(0, 20)
+                        .filter(count -> run(waits, Urgency.NORMAL).getOutcome() == COMMITTED)
+                        .count())
+                .isBetween(9L, 11L);
+        campus.gateway("a").sample("a/co2", 9);
+        campus.pass(5_000);
+
+        assertThat(campus.tuples("a/store")).hasSizeBetween(9, 11);
+        assertThat(run("put a/store " + LARGE, Urgency.SAFETY).getOutcome()).isEqualTo(COMMITTED);
+    }
+
+    @Test
+    void fullBagsLetOnlySoManyCommandsWait() {
+        share(new HeapLimits(Long.MAX_VALUE, small, ample, ample, ample));
+        fill("a");
+        String waits =
+                "get a/tokens (?t); put a/tokens (?t); then when rd a/co2 (\"v\", > 5) within 1h; put a/lamp (\"v\", 1)";
+
+        assertThat(IntStream.range(0, 300)
+                        .filter(count -> run(waits, Urgency.NORMAL).getOutcome() == COMMITTED)
+                        .count())
+                .isBetween(100L, 200L);
+    }
+
+    @Test
     void largeAnswersHoldBackNewKeysUntilTheyExpire() {
         share(new HeapLimits(Long.MAX_VALUE, ample, small, ample, ample));
         for (int count = 0; count < 25; count++) {

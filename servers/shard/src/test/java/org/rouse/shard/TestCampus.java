@@ -79,6 +79,9 @@ final class TestCampus implements ShardHost {
 
     private long workedUs;
 
+    /** The most work that a task or a timer of the shards, or a message to one, has taken. */
+    long longestTaskUs;
+
     /** While set, a report that waits for the leader's time gets no turn. */
     boolean withholdsReports;
 
@@ -277,13 +280,21 @@ final class TestCampus implements ShardHost {
 
             @Override
             public void execute(Runnable task) {
-                shardClock.execute(task);
+                shardClock.execute(timed(task));
             }
 
             @Override
             public Timer after(long delayUs, Runnable task) {
-                return shardClock.after(delayUs, task);
+                return shardClock.after(delayUs, timed(task));
             }
+        };
+    }
+
+    private Runnable timed(Runnable task) {
+        return () -> {
+            long beforeUs = workedUs;
+            task.run();
+            longestTaskUs = Math.max(longestTaskUs, workedUs - beforeUs);
         };
     }
 
@@ -326,7 +337,7 @@ final class TestCampus implements ShardHost {
                 mailboxes.put(
                         node + " " + mailbox,
                         logs.containsKey(node)
-                                ? (from, message) -> shardClock.whenAwake(() -> receiver.receive(from, message))
+                                ? (from, message) -> shardClock.whenAwake(timed(() -> receiver.receive(from, message)))
                                 : receiver);
             }
         };

@@ -3,7 +3,6 @@ package org.rouse.shard.clients;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,11 +29,9 @@ import org.rouse.shard.proto.CellOutage;
 import org.rouse.shard.proto.FormerGateway;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.Served;
-import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.AlarmPolicies;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
-import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.SafetyNeeds;
 import org.rouse.shard.state.ServiceMarks;
 
@@ -85,7 +82,7 @@ final class DeviceAlarms {
             }
             troubled.forEach(device -> alarms.addAll(ofDevice(device)));
         }
-        alarms.addAll(leftOut(context.state().staged().leftOutDevices()));
+        alarms.addAll(new LeftOutAlarms(context).all());
         context.batteryAdmission()
                 .overspending()
                 .forEach((device, spending) -> alarms.add(overspending(device, spending)));
@@ -101,23 +98,6 @@ final class DeviceAlarms {
                         "the rule needs " + first + ", whose health is " + fitness(first)
                                 + (unfit.size() > 1 ? " (and " + (unfit.size() - 1) + " more)" : ""),
                         context.state().device(first).diagnosedUs()));
-            }
-        }
-        return alarms;
-    }
-
-    /** One for each of these devices that is owed a command. */
-    List<Alarm> leftOut(Collection<String> devices) {
-        List<Alarm> alarms = new ArrayList<>();
-        for (String device : devices) {
-            List<StagedPart> owed = LeftOut.owedTo(context.state(), device);
-            if (!owed.isEmpty()) {
-                alarms.add(alarm(
-                        "left-out",
-                        device,
-                        DeviceStory.owed(context.state(), owed.get(owed.size() - 1))
-                                + (owed.size() > 1 ? " (and " + (owed.size() - 1) + " more)" : ""),
-                        owed.get(0).getSinceSteadyUs()));
             }
         }
         return alarms;

@@ -1,6 +1,7 @@
 package org.rouse.shard.clients;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -34,6 +35,9 @@ import org.rouse.shard.state.LeftOut;
 /** A leader's counts, and the conditions that it notices. */
 public final class LeaderHealth {
     private static final long WAITING_ALARM_US = 15_000_000;
+
+    /** The oldest parts of each bag have alarms of their own. Behind a line that is down there may be tens of thousands. */
+    private static final int MOST_WAITING_TOLD = 20;
 
     private final LeaderContext context;
     private final Cells cells;
@@ -71,7 +75,7 @@ public final class LeaderHealth {
         this.expiry = expiry;
         this.rewrites = rewrites;
         // No entry is proposed before the tasks of its event are done, so the alarm is part of the commit.
-        context.onLeftOut(devices -> context.agenda().soon(() -> logged.open(deviceAlarms.leftOut(devices))));
+        context.onLeftOut(parts -> context.agenda().soon(() -> logged.open(new LeftOutAlarms(context).after(parts))));
     }
 
     public void tick() {
@@ -173,18 +177,19 @@ public final class LeaderHealth {
                 .alarms()
                 .forEach((interlock, text) ->
                         status.addAlarms(deviceAlarms.alarm(InterlockStatus.ALARM_KIND, interlock, text, nowUs)));
+        Map<String, Integer> waitingByBag = new HashMap<>();
         for (StagedPart part : waiting()) {
             long dueUs = part.getSinceSteadyUs() + WAITING_ALARM_US;
-            if (dueUs < nowUs && !part.getAwaitsProof()) {
-                status.addAlarms(deviceAlarms
-                        .alarm(
-                                "waiting",
-                                part.getBag(),
-                                "its part of " + Protos.text(part.getStage().getTxn())
-                                        + " stands after then, and has not been carried out",
-                                dueUs)
-                        .toBuilder()
-                        .setDetail(Protos.text(part.getStage().getTxn())));
+            int place =
+                    dueUs < nowUs && !part.getAwaitsProof() ? waitingByBag.merge(part.getBag(), 1, Integer::sum) : 0;
+            if (place > 0 && place <= MOST_WAITING_TOLD + 1) {
+                String txn =
+                        place <= MOST_WAITING_TOLD ? Protos.text(part.getStage().getTxn()) : "more";
+                String text = place <= MOST_WAITING_TOLD
+                        ? "its part of " + txn + " stands after then, and has not been carried out"
+                        : "more than " + MOST_WAITING_TOLD + " of its parts wait after then; 'rouse locks' lists them";
+                status.addAlarms(deviceAlarms.alarm("waiting", part.getBag(), text, dueUs).toBuilder()
+                        .setDetail(txn));
             }
         }
         home.parcels().waitingSinceUs().forEach((building, sinceUs) -> {

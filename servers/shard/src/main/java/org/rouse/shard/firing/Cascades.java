@@ -48,7 +48,9 @@ public final class Cascades {
     /** For a firing, and for what carries one on: its parcel from another site, or the value of a setting that it has changed. */
     public void committed(Decision decision, int cascade) {
         if (context.state().staged().transactions().contains(decision.getTxn())) {
-            ofStages.keySet().retainAll(context.state().staged().transactions());
+            if (ofStages.size() >= 2 * context.state().staged().transactions().size()) {
+                ofStages.keySet().retainAll(context.state().staged().transactions());
+            }
             ofStages.put(decision.getTxn(), cascade);
         }
         setOff(decision.getOpsList(), cascade);

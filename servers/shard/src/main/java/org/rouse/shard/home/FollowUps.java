@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.Limits;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
@@ -65,11 +67,15 @@ public final class FollowUps {
     /** Most stages are over sooner, and are not worth a fact. */
     private static final long DATED_AFTER_US = 1_000_000;
 
+    private static final int REVIEWS_AT_ONCE = 64;
+
     private final LeaderContext context;
     private final Home home;
     private final Consumer<Decision> onCommit;
     private final Map<TxnId, Course> courses = new LinkedHashMap<>();
     private final Set<TxnId> toReview = new LinkedHashSet<>();
+    private final Set<TxnId> putOff = new LinkedHashSet<>();
+    private boolean hasASliceToCome;
 
     /** When commits are to be reviewed though nothing has changed. An entry counts only while its course has the same time. */
     private final PriorityQueue<Due> dues = new PriorityQueue<>(Comparator.comparingLong(Due::atUs));
@@ -120,14 +126,40 @@ public final class FollowUps {
         this.home = home;
     }
 
+    /** One reading or one command may bear on thousands of commits. Those past the first few wait for the leader's time, but for {@code safety}. */
     public void changed(TxnId txn) {
-        if (toReview.add(txn)) {
+        if (toReview.size() >= REVIEWS_AT_ONCE && !isSafety(txn)) {
+            putOff(txn);
+        } else if (toReview.add(txn)) {
             context.agenda().soon(() -> {
                 toReview.remove(txn);
                 review(txn);
                 home.participant.reportSettled(txn);
                 home.deliveries.openNextStage(txn);
             });
+        }
+    }
+
+    private boolean isSafety(TxnId txn) {
+        return Lists.any(context.state().staged().of(txn), part -> part.getUrgency() == Urgency.SAFETY);
+    }
+
+    private void putOff(TxnId txn) {
+        if (putOff.add(txn) && !hasASliceToCome) {
+            hasASliceToCome = true;
+            context.agenda().whenThereIsTime(this::reviewASlice);
+        }
+    }
+
+    private void reviewASlice() {
+        for (Iterator<TxnId> oldest = putOff.iterator(); oldest.hasNext() && toReview.size() < REVIEWS_AT_ONCE; ) {
+            TxnId txn = oldest.next();
+            oldest.remove();
+            changed(txn);
+        }
+        hasASliceToCome = !putOff.isEmpty();
+        if (hasASliceToCome) {
+            context.agenda().whenThereIsTime(this::reviewASlice);
         }
     }
 
@@ -167,7 +199,13 @@ public final class FollowUps {
                 due.add(next.txn);
             }
         }
-        due.forEach(this::review);
+        for (int index = 0; index < due.size(); index++) {
+            if (index < REVIEWS_AT_ONCE || isSafety(due.get(index))) {
+                review(due.get(index));
+            } else {
+                putOff(due.get(index));
+            }
+        }
     }
 
     private void reviewBy(long atUs, TxnId txn) {

@@ -23,6 +23,7 @@ import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.proto.Shipment;
 import org.rouse.shard.state.Ops;
+import org.rouse.shard.state.SafetyReserve;
 
 /** Carries out the parcels that come from other sites, in each sender's order, with a follow-up for each. */
 public final class ParcelReceiver {
@@ -105,15 +106,13 @@ public final class ParcelReceiver {
                 && (sites.version() < sendersVersion || sites.isStoreBag(bag) || removedBags.isWaiting());
     }
 
-    /**
-     * A building whose bags are full leaves the parcels with their sender. One of {@code safety} may go a quarter further, as at home. Those
-     * ahead of it may use half of that, so they never take all its room.
-     */
+    /** A building whose bags are full leaves the parcels with their sender. */
     private boolean hasRoomFor(Parcel parcel, String sender) {
-        long bytes = context.state().ownHeapBytes();
-        long uncounted =
-                parcel.getUrgency() == Urgency.SAFETY ? bytes / 5 : holdsUpSafety(parcel, sender) ? bytes / 9 : 0;
-        return context.heapLimits().tuples().permits(context.building(), bytes - uncounted);
+        SafetyReserve share =
+                holdsUpSafety(parcel, sender) ? SafetyReserve.HALF : SafetyReserve.of(parcel.getUrgency());
+        return context.heapLimits()
+                .tuples()
+                .permits(context.building(), context.state().ownHeapBytes(), share);
     }
 
     private boolean holdsUpSafety(Parcel parcel, String sender) {

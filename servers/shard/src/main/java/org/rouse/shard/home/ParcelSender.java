@@ -17,6 +17,7 @@ import org.rouse.shard.leading.ShardSender;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.PeerMessage;
 import org.rouse.shard.state.Parcels;
+import org.rouse.shard.state.SafetyReserve;
 
 /** Takes this shard's {@link Parcels} to their buildings, one shipment to each at a time, until it has their receipts. */
 public final class ParcelSender {
@@ -64,9 +65,7 @@ public final class ParcelSender {
     boolean hasRoomFor(Urgency urgency) {
         long bytes = parcels().heapBytes();
         context.heapLimits().parcels().use(context.building(), bytes);
-        return context.heapLimits()
-                .parcels()
-                .permits(context.building(), urgency == Urgency.SAFETY ? bytes - bytes / 5 : bytes);
+        return context.heapLimits().parcels().permits(context.building(), bytes, SafetyReserve.of(urgency));
     }
 
     /** Whether the building is full and a whole shipment waits for it. Any more would stand in the way of a {@code safety} parcel. */

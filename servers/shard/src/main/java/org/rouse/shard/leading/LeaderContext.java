@@ -13,6 +13,7 @@ import org.rouse.shard.battery.BatteryAdmission;
 import org.rouse.shard.outputs.BuildingOutputs;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Fact;
+import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HeapLimits;
 import org.rouse.shard.state.Indexer;
@@ -45,7 +46,7 @@ public final class LeaderContext {
     private final DutyGuard duties;
     private final Ticker ticker;
     private final Intake intake;
-    private Consumer<List<String>> onLeftOut = devices -> {};
+    private Consumer<List<StagedPart>> onLeftOut = parts -> {};
     private long serial;
     private @Nullable String halted;
     private long haltedWallUs;
@@ -103,8 +104,8 @@ public final class LeaderContext {
             }
 
             @Override
-            public void leftOut(List<String> devices) {
-                onLeftOut.accept(devices);
+            public void leftOut(List<StagedPart> parts) {
+                onLeftOut.accept(parts);
             }
 
             @Override
@@ -115,7 +116,7 @@ public final class LeaderContext {
     }
 
     /** The listener is given the devices whose commands a fact has left out. */
-    public void onLeftOut(Consumer<List<String>> listener) {
+    public void onLeftOut(Consumer<List<StagedPart>> listener) {
         onLeftOut = listener;
     }
 

@@ -6,7 +6,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bytes of heap that a node's shards share, from any thread. One shard may use all that the others leave, and each may
- * always use an equal part, so one that is flooded starves no other. Together they stay below twice the limit.
+ * always use an equal part, so one that is flooded starves no other. Together they stay below twice the limit, but for the
+ * {@link SafetyReserve}.
  */
 public final class HeapQuota {
     private final long limitBytes;
@@ -42,5 +43,22 @@ public final class HeapQuota {
     public boolean permits(String building, long bytes) {
         return bytes <= equalPartBytes()
                 || totalBytes.get() - usedBytes.getOrDefault(building, 0L) + bytes <= limitBytes;
+    }
+
+    /**
+     * The same with this share of the reserve. The neighbours count only for what they have beyond their equal parts, since lesser work may
+     * always fill those.
+     */
+    public boolean permits(String building, long bytes, SafetyReserve share) {
+        if (permits(building, bytes)) {
+            return true;
+        }
+        long equalPart = equalPartBytes();
+        long beyond = usedBytes.entrySet().stream()
+                .filter(used -> !used.getKey().equals(building))
+                .mapToLong(used -> Math.max(0, used.getValue() - equalPart))
+                .sum();
+        return share != SafetyReserve.NONE
+                && (bytes <= share.widen(equalPart) || bytes + beyond <= share.widen(limitBytes));
     }
 }

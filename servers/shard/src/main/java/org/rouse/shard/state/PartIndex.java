@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Stage;
 import org.rouse.messages.proto.TxnId;
 import org.rouse.rules.AbleLines;
@@ -18,8 +20,11 @@ import org.rouse.shard.proto.StagedPart;
 
 /** The storage of {@link StagedParts}. A commit's parts are found without a look at the thousands that may wait on the same bags. */
 final class PartIndex {
-    private static final int HEAP_BYTES_EACH = 512;
-    private static final int HEAP_BYTES_A_BYTE = 3;
+    /** With its place here, and what a leader knows of its commit. */
+    static final int PART_BYTES = 512;
+
+    /** Beside its tuple. */
+    static final int OP_BYTES = 160;
 
     private final Map<String, Bag> byBag = new LinkedHashMap<>();
     private final Map<TxnId, List<Slot>> byTxn = new LinkedHashMap<>();
@@ -182,6 +187,15 @@ final class PartIndex {
     }
 
     private static long weight(StagedPart part) {
-        return HEAP_BYTES_EACH + (long) HEAP_BYTES_A_BYTE * part.getSerializedSize();
+        return PART_BYTES + weight(part.getOpsList()) + weight(part.getProofsList()) + weight(part.getWatchedList());
+    }
+
+    /** No less than their tuples will weigh in a bag. */
+    private static long weight(List<Op> ops) {
+        long bytes = 0;
+        for (Op op : ops) {
+            bytes += OP_BYTES + Protos.tuple(op.getEntry().getTuple()).heapBytes();
+        }
+        return bytes;
     }
 }

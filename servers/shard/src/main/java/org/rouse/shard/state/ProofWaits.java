@@ -81,6 +81,9 @@ public final class ProofWaits {
      * {@link WatchedOutputs} has the commands that only cover one.
      */
     static void commanded(ShardState state, Op op, TxnId by, @Nullable Stage follows, Urgency urgency) {
+        if (!Ops.writes(op) || !state.plan.devices().containsKey(op.getBag())) {
+            return;
+        }
         boolean endsHolds = state.factVersion >= StagedParts.JUDGED_IN_TURN_VERSION
                 && urgency == Urgency.SAFETY
                 && op.getVerb() == Verb.PUT;
@@ -89,8 +92,7 @@ public final class ProofWaits {
                         && own.getVerb() == Verb.HOLD
                         && own.getPriority() != Urgency.SAFETY
                         && Ops.point(op).equals(Ops.point(own)));
-        for (StagedPart part :
-                state.plan.devices().containsKey(op.getBag()) ? state.staged.on(op.getBag()) : List.<StagedPart>of()) {
+        for (StagedPart part : state.staged.on(op.getBag())) {
             if (!part.hasOvertakenBy()
                     && givesAnother(op, part, ends)
                     && (follows == null

@@ -17,6 +17,7 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.AlarmOrBuilder;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.rules.AlarmNumbers;
 import org.rouse.rules.AlarmText;
 import org.rouse.rules.Names;
@@ -55,6 +56,12 @@ public final class RaisedAlarms {
 
     private static final Set<String> LASTING_KINDS = Set.of(KIND, BLOCKED, UNWORKABLE, Excursions.ALARM_KIND);
     private static final int MOST = 2_000;
+
+    /** The cluster version from which no other kind of alarm takes the room of {@code safety}'s lines, or of Rouse's own kinds. */
+    private static final int OWN_ROOM_VERSION = 7;
+
+    private static final String NO_ROOM =
+            "more alarms were raised than the building can keep; the history has them all";
     private static final Alarm OVERFLOW = Alarm.newBuilder()
             .setKind(KIND)
             .setSubject(Names.ALARMS)
@@ -204,7 +211,7 @@ public final class RaisedAlarms {
                         }
                     }
                 }
-                raised.add(count(alarm.build(), roomFor(commit, plan, factVersion), commit.hasRule(), factVersion));
+                raised.add(count(alarm.build(), roomFor(decided, plan, factVersion), commit.hasRule(), factVersion));
             }
         }
         if (isOfAMatch && !raised.isEmpty() && factVersion >= LIVES_VERSION) {
@@ -220,14 +227,24 @@ public final class RaisedAlarms {
         }
     }
 
-    /** A flood of lesser alarms leaves room for those of {@code safety} rules. */
-    private int roomFor(Decision commit, Plan plan, int factVersion) {
+    /** A flood of lesser alarms leaves room for those of {@code safety}. */
+    private int roomFor(Decided decided, Plan plan, int factVersion) {
+        if (open.size() >= MOST && factVersion >= OWN_ROOM_VERSION && decided.getUrgency() == Urgency.SAFETY) {
+            return MOST
+                    + MOST / 2
+                    + count(alarm ->
+                            !alarm.getKind().equals(KIND) || alarm.getText().equals(NO_ROOM));
+        }
         boolean usesTheReserve = open.size() >= MOST
                 && factVersion >= AlarmKey.DETAILS_VERSION
                 && plan.rules().values().stream()
                         .anyMatch(rule -> rule.priority() == Priority.SAFETY
-                                && rule.name().equals(commit.getRule()));
+                                && rule.name().equals(decided.getDecision().getRule()));
         return usesTheReserve ? MOST + MOST / 2 : MOST;
+    }
+
+    private int count(Predicate<Alarm> counted) {
+        return (int) open.values().stream().filter(counted).count();
     }
 
     /** A new reading in one match adds to its alarm. Other words, such as another device's name, tell of another cause. */
@@ -281,11 +298,23 @@ public final class RaisedAlarms {
     /** A flood of {@code alarm} lines leaves room for the failures of rules, and one of those for internal errors. Gives its id. */
     long raise(Alarm given, int factVersion) {
         Alarm alarm = inThisVersion(given, factVersion);
-        return count(
-                alarm,
-                (factVersion >= 3 && alarm.getKind().equals(ERROR) ? 3 : 2) * MOST,
-                !alarm.getKind().equals(ERROR),
-                factVersion);
+        boolean isError = alarm.getKind().equals(ERROR);
+        int room = (factVersion >= 3 && isError ? 3 : 2) * MOST;
+        if (open.size() >= room && factVersion >= OWN_ROOM_VERSION) {
+            // The first of a kind about its subject takes no more room than the alarm that would count it.
+            boolean isFirst = !isError
+                    && count(other -> other.getKind().equals(alarm.getKind())
+                                    && other.getSubject().equals(alarm.getSubject()))
+                            == 0;
+            room = isFirst
+                    ? Integer.MAX_VALUE
+                    : MOST
+                            + count(other -> isError
+                                    ? !other.getKind().equals(ERROR)
+                                    : other.getKind().equals(KIND)
+                                            || other.getKind().equals(Excursions.ALARM_KIND));
+        }
+        return count(alarm, room, !isError, factVersion);
     }
 
     long lastId() {
@@ -373,7 +402,7 @@ public final class RaisedAlarms {
         return Alarm.newBuilder()
                 .setKind(given.getKind())
                 .setSubject(isOfTheSite ? given.getSubject() : Names.ALARMS)
-                .setText("more alarms were raised than the building can keep; the history has them all")
+                .setText(NO_ROOM)
                 .build();
     }
 

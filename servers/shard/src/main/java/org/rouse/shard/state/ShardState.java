@@ -22,6 +22,7 @@ import org.rouse.shard.proto.Delivery;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Prepared;
 import org.rouse.shard.proto.Served;
+import org.rouse.shard.proto.StagedPart;
 
 /**
  * The sum of a shard's facts. Every replica keeps one of what is committed. A leader keeps a second that also has what
@@ -83,8 +84,8 @@ public final class ShardState {
         /** A commit with {@code then} has moved on. */
         default void stagesChanged(TxnId txn) {}
 
-        /** A commit has {@linkplain LeftOut left out} its commands to these devices. */
-        default void leftOut(List<String> devices) {}
+        /** A commit has {@linkplain LeftOut left out} these parts. */
+        default void leftOut(List<StagedPart> parts) {}
     }
 
     public ShardState() {
@@ -266,9 +267,9 @@ public final class ShardState {
         return copies;
     }
 
-    /** Of the tuples in this building's own bags. */
+    /** Of the tuples in this building's own bags, and of what commits owe them. */
     public long ownHeapBytes() {
-        return shardBags.heapBytes() - copies.heapBytes() + earlierStages.heapBytes();
+        return shardBags.heapBytes() - copies.heapBytes() + staged.heapBytes() + earlierStages.heapBytes();
     }
 
     public FedLags lags() {

@@ -46,7 +46,7 @@ public final class StagedParts {
     private final ShardState state;
     private final PartIndex index = new PartIndex();
     private final Set<TxnId> changed = new LinkedHashSet<>();
-    private final List<String> justLeftOut = new ArrayList<>();
+    private final List<StagedPart> justLeftOut = new ArrayList<>();
 
     StagedParts(ShardState state) {
         this.state = state;
@@ -55,6 +55,15 @@ public final class StagedParts {
     /** Those that have {@link LeftOut} parts, which count for no transaction here. */
     public Set<String> leftOutDevices() {
         return index.leftOutDevices();
+    }
+
+    public long heapBytes() {
+        return index.heapBytes();
+    }
+
+    /** What one more owed op may take. */
+    public static int heapBytesBesideATuple() {
+        return PartIndex.PART_BYTES + PartIndex.OP_BYTES;
     }
 
     public Set<TxnId> transactions() {
@@ -179,7 +188,7 @@ public final class StagedParts {
     /** Adds a part that is left out, in the place of that of this stage if the device has one. */
     void addLeftOut(StagedPart part, @Nullable Stage former) {
         index.add(part, former == null ? null : index.find(former, part.getBag()));
-        justLeftOut.add(part.getBag());
+        justLeftOut.add(part);
         sweep(part.getBag());
     }
 
