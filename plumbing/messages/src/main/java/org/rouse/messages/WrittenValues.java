@@ -43,6 +43,16 @@ public final class WrittenValues {
         return command;
     }
 
+    /** Whether the command is a fraction for a BACnet object that has states, which its gateway always refuses. */
+    public static boolean isBetweenStates(DeviceSpec device, PointSpec point, Value command) {
+        return device.hasBacnet()
+                && command instanceof Value.Decimal decimal
+                && decimal.number().stripTrailingZeros().scale() > 0
+                && device.getBacnet().getObjectsList().stream()
+                        .anyMatch(object ->
+                                object.getPoint().equals(point.getName()) && object.getType() > LAST_ANALOG_TYPE);
+    }
+
     private static BigDecimal held(RegisterSpec register, BigDecimal wanted, int steps) {
         BigDecimal scale = number(register.getScale());
         BigDecimal offset = register.hasOffset() ? number(register.getOffset()) : BigDecimal.ZERO;

@@ -99,6 +99,16 @@ class BacnetPlantTest {
     }
 
     @Test
+    void aFractionOfAStateIsNotLeftOut() {
+        Ahu ahu = new Ahu();
+        ahu.killGateway(true);
+        ahu.pass(60);
+
+        assertThat(ahu.submit("put b/ahu (\"mode\", 2.5) if able")).isEqualTo(Outcome.ABORTED);
+        assertThat(ahu.submit("put b/ahu (\"mode\", 2) if able")).isEqualTo(Outcome.COMMITTED);
+    }
+
+    @Test
     void aHigherSlotThatTheLastPollMissedRefusesTheVote() {
         Ahu ahu = new Ahu();
         ahu.controller.command("speed", 8, 80.0);

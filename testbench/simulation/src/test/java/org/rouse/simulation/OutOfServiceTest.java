@@ -133,7 +133,7 @@ class OutOfServiceTest {
     }
 
     @Test
-    void theMarkAndWhatIsOwedFollowARenameAndEndWithARemoval() {
+    void theMarkAndWhatIsOwedFollowARenameAndOnlyTheMarkOutlastsARemoval() {
         String a = "b1/a,open,actuator,number,,0,\n";
         String d = a.replace("/a", "/d");
         EditedCampus site = new EditedCampus(a + a.replace("/a", "/c"), "");
@@ -141,12 +141,12 @@ class OutOfServiceTest {
         order(site, out("b1/c", 3600));
         site.commit("put b1/a (\"open\", 1) if able; put b1/c (\"open\", 3) if able");
 
-        site.apply(d, "", Map.of("b1/d", "b1/c"));
+        site.await(site.apply(EditedCampus.files(d, "", Map.of("b1/d", "b1/c")), true));
         site.apply(a + d, "", Map.of("b1/d", "b1/c"));
         site.pass(30);
         assertThat(site.alarms("b1", "out-of-service"))
                 .extracting(Alarm::getSubject)
-                .containsExactly("b1/d");
+                .containsExactlyInAnyOrder("b1/a", "b1/d");
         assertThat(site.alarms("b1", "left-out")).extracting(Alarm::getSubject).containsExactly("b1/d");
 
         order(site, out("b1/d", 0));

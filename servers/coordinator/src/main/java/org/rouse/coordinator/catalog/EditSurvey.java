@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.rouse.coordinator.EditWaivers;
@@ -70,7 +71,7 @@ final class EditSurvey {
             Consumer<Result> refusal) {
         this.host = host;
         this.loop = loop;
-        strandedWork = new StrandedWork(editWaivers.abandonsHolds() ? List.of() : changes);
+        strandedWork = new StrandedWork(changes, editWaivers);
         disarming = new DisarmedRules(changes, successors, editWaivers);
         this.losses = losses;
         this.clear = clear;
@@ -84,13 +85,13 @@ final class EditSurvey {
                 .forEach(
                         building -> questions.add(() -> awaitParts(building, any -> true, loop.nowUs() + PATIENCE_US)));
         strandedWork.buildings().forEach(building -> questions.add(() -> askHolds(building, "")));
-        strandedWork.devicesWithLatches().stream()
-                .map(Names::building)
-                .distinct()
-                .forEach(building -> questions.add(() -> askLatches(building, "")));
+        strandedWork.buildingsWithLatches().forEach(building -> questions.add(() -> askLatches(building, "")));
+        strandedWork
+                .buildingsWithEmigrants()
+                .forEach(building -> questions.add(() -> askDevices(building, "", strandedWork::amongDevices)));
         strandedWork.devicesWithEvents().forEach(device -> questions.add(() -> askEvents(device)));
         harmed.addAll(disarming.ended());
-        disarming.buildings().forEach(building -> questions.add(() -> askDevices(building, "")));
+        disarming.buildings().forEach(building -> questions.add(() -> askDevices(building, "", disarming::among)));
         RepeatedFirings repeats = new RepeatedFirings(editWaivers.firesAgain() ? List.of() : successors.restarted());
         repeats.buildings().forEach(building -> questions.add(() -> askProgress(building, repeats)));
         // These go last, so that little time is left for a rule to fill a bag.
@@ -182,7 +183,7 @@ final class EditSurvey {
             latches.stream()
                     .flatMap(latch -> Stream.ofNullable(
                             strandedWork.ofLatch(latch.getDevice(), latch.getPoint(), latch.getTxn())))
-                    .forEach(stranded::add);
+                    .forEach(harmed::add);
             if (latches.size() < DEVICES_A_PAGE) {
                 askNext();
             } else {
@@ -191,18 +192,18 @@ final class EditSurvey {
         });
     }
 
-    private void askDevices(String building, String after) {
+    private void askDevices(String building, String after, Function<List<DeviceRow>, List<String>> harms) {
         Inspect.Builder page = Inspect.newBuilder()
                 .setView(Inspect.View.DEVICES)
                 .setAfter(after)
                 .setLimit(DEVICES_A_PAGE);
         inspect(building, page, found -> {
             List<DeviceRow> devices = found.getDevicesList();
-            harmed.addAll(disarming.among(devices));
+            harmed.addAll(harms.apply(devices));
             if (devices.size() < DEVICES_A_PAGE) {
                 askNext();
             } else {
-                askDevices(building, devices.get(devices.size() - 1).getName());
+                askDevices(building, devices.get(devices.size() - 1).getName(), harms);
             }
         });
     }

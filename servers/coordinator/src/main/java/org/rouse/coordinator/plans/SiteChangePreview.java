@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.rouse.coordinator.EditWaivers;
 import org.rouse.coordinator.proto.SiteChange;
 import org.rouse.coordinator.proto.StoredPlan;
 import org.rouse.messages.Units;
@@ -42,7 +43,7 @@ public final class SiteChangePreview {
                 plans,
                 PlanCompiler.compile(after, version, plans, running.getCellsList(), List.of())
                         .changedPlans());
-        strandedWork = new StrandedWork(changes);
+        strandedWork = new StrandedWork(changes, EditWaivers.NONE);
         successors = new RuleSuccessors(changes);
         moves = new RuleMoves(plans, changes, successors);
         Map<Long, DeviceSpec> earlier = new HashMap<>();

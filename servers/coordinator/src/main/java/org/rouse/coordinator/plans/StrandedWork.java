@@ -1,7 +1,9 @@
 package org.rouse.coordinator.plans;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -9,16 +11,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rouse.coordinator.EditWaivers;
 import org.rouse.messages.ModbusMappings;
 import org.rouse.messages.Units;
 import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.BuildingPlan;
+import org.rouse.messages.proto.DeviceRow;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.HoldClaim;
 import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.LockRow;
 import org.rouse.messages.proto.PointSpec;
+import org.rouse.rules.Fitness;
 import org.rouse.rules.Names;
 import org.rouse.rules.Owners;
 import org.rouse.shard.state.ConfigurationCheck;
@@ -39,8 +45,14 @@ public final class StrandedWork {
     /** The points whose events never expire, by the devices that would join again. */
     private final Map<String, List<String>> lastingEvents = new TreeMap<>();
 
-    /** The new names of the units that go to another building, where their outputs start afresh. */
-    private final Map<String, String> emigrants = new TreeMap<>();
+    /** The units that go to another building, where they start afresh, by their old names. */
+    private final Map<String, DeviceSpec> emigrants = new TreeMap<>();
+
+    /** The leaving devices that are out of service by the site's word, which the edit may end. */
+    private final Set<String> markedInTheSite = new HashSet<>();
+
+    /** Whether the author has accepted all but the loss of a latch or of an operator's order. */
+    private final boolean abandons;
 
     private final Map<String, Long> reseated = new TreeMap<>();
 
@@ -77,6 +89,17 @@ public final class StrandedWork {
             return is == null || is.getType() != was.getType();
         }
 
+        /** Whether the device stays, but this output could keep no latch and take no late command. */
+        boolean stopsLasting(String point) {
+            PointSpec was = actuator(before, point);
+            PointSpec is = after == null ? null : actuator(after, point);
+            return losesOutput(point) || (was != null && is != null && is.getMomentary() && !was.getMomentary());
+        }
+
+        boolean leavesOrStopsLasting() {
+            return after == null || before.getPointsList().stream().anyMatch(point -> stopsLasting(point.getName()));
+        }
+
         private boolean getsAFirstValue(PointSpec point) {
             PointSpec was = actuator(before, point.getName());
             return was != null && !was.hasInitial() && point.hasInitial();
@@ -92,17 +115,15 @@ public final class StrandedWork {
         }
     }
 
-    public StrandedWork(List<PlanChange> plans) {
-        plans.forEach(this::compare);
+    public StrandedWork(List<PlanChange> plans, EditWaivers waivers) {
+        abandons = waivers.abandonsHolds();
         Map<Long, String> leaving = new HashMap<>();
-        changes.values().stream()
-                .filter(change -> change.after == null)
-                .forEach(change -> leaving.put(Units.hardwareId(change.before), change.before.getName()));
+        plans.forEach(plan -> compare(plan, leaving));
         for (PlanChange plan : leaving.isEmpty() ? List.<PlanChange>of() : plans) {
             for (DeviceSpec device : plan.after().getDevicesList()) {
                 String former = leaving.get(Units.hardwareId(device));
                 if (former != null) {
-                    emigrants.put(former, device.getName());
+                    emigrants.put(former, device);
                 }
             }
         }
@@ -115,34 +136,63 @@ public final class StrandedWork {
 
     /** Where such holds could be. */
     public NavigableSet<String> buildings() {
-        return new TreeSet<>(changes.keySet().stream().map(Names::building).toList());
+        return buildingsOf(abandons ? Set.of() : changes.keySet());
     }
 
-    /** The devices that would lose any latches, and stay in service. */
-    public Set<String> devicesWithLatches() {
-        Set<String> devices = new TreeSet<>(emigrants.keySet());
-        changes.forEach((name, change) -> {
-            if (change.before.getPointsList().stream().anyMatch(point -> change.losesOutput(point.getName()))) {
-                devices.add(name);
-            }
-        });
-        return devices;
+    /** Where latches could be undone. */
+    public NavigableSet<String> buildingsWithLatches() {
+        return buildingsOf(changes.keySet().stream().filter(this::mayLoseALatch).toList());
     }
 
-    /** Null unless the change would undo this latch. */
+    private boolean mayLoseALatch(String device) {
+        Change change = changes.get(device);
+        return change != null
+                && change.leavesOrStopsLasting()
+                && (change.after != null || !abandons || emigrants.containsKey(device));
+    }
+
+    /** Null unless the change would undo this latch. A removed unit keeps its latches, but only for a return to its building under its own id. */
     public @Nullable String ofLatch(String device, String point, String txn) {
         Change change = changes.get(device);
-        if (!emigrants.containsKey(device) && (change == null || !change.losesOutput(point))) {
+        if (change == null || !mayLoseALatch(device) || (change.after != null && !change.stopsLasting(point))) {
             return null;
         }
-        return point + " of " + device + " is latched by " + txn + ", and would "
-                + (emigrants.containsKey(device) ? "start afresh as " + emigrants.get(device) : "go or change its kind")
+        DeviceSpec emigrant = emigrants.get(device);
+        String fate = emigrant != null
+                ? "start afresh as " + emigrant.getName()
+                : change.after == null ? "leave the site" : "go or change its kind";
+        return point + " of " + device + " is latched by " + txn + ", and would " + fate
                 + "; reset it first, with: rouse put --resets " + txn + " " + device + " TUPLE";
+    }
+
+    /** Where an operator's order could be lost. */
+    public NavigableSet<String> buildingsWithEmigrants() {
+        return buildingsOf(emigrants.keySet());
+    }
+
+    /** A sentence for each of these devices that is out of service, and would be in service in another building. */
+    public List<String> amongDevices(Collection<DeviceRow> devices) {
+        return devices.stream()
+                .filter(device -> {
+                    DeviceSpec emigrant = emigrants.get(device.getName());
+                    return emigrant != null
+                            && !emigrant.getOutOfService()
+                            && !markedInTheSite.contains(device.getName())
+                            && device.getHealth().equals(Fitness.OUT_OF_SERVICE.toString());
+                })
+                .map(device ->
+                        device.getName() + " is out of service, and that order would not follow it to another building;"
+                                + " put it back first, or mark it out_of_service in devices.csv")
+                .toList();
+    }
+
+    private static NavigableSet<String> buildingsOf(Collection<String> devices) {
+        return new TreeSet<>(devices.stream().map(Names::building).toList());
     }
 
     /** The devices that would lose any events that never expire. */
     public Set<String> devicesWithEvents() {
-        return lastingEvents.keySet();
+        return abandons ? Set.of() : lastingEvents.keySet();
     }
 
     /** A sentence for each of the device's points that has such events, given the first fields of its bag's tuples. */
@@ -157,7 +207,18 @@ public final class StrandedWork {
 
     /** Where such parts could be. */
     public NavigableSet<String> buildingsWithParts() {
-        return new TreeSet<>(cutOff.keySet().stream().map(Names::building).toList());
+        return buildingsOf(
+                abandons
+                        ? List.of()
+                        : Stream.concat(
+                                        cutOff.keySet().stream(),
+                                        changes.keySet().stream().filter(this::losesWhatIsLeftOut))
+                                .toList());
+    }
+
+    private boolean losesWhatIsLeftOut(String device) {
+        Change change = changes.get(device);
+        return change != null && change.leavesOrStopsLasting();
     }
 
     /**
@@ -165,16 +226,22 @@ public final class StrandedWork {
      * that version could take two changes for one of another kind.
      */
     public Map<String, Long> reseated() {
-        return reseated;
+        return abandons ? Map.of() : reseated;
     }
 
-    /** A sentence for each of these locks that is a pending part, and would be cut off. */
+    /** A sentence for each of these locks that is a pending or left-out part, and would be cut off. */
     public List<String> amongParts(Collection<LockRow> locks) {
-        return locks.stream()
-                .filter(lock -> cutOff.containsKey(lock.getBag()) && PENDING.contains(lock.getState()))
-                .map(lock -> lock.getBag() + " has yet to apply its part of " + lock.getTxn() + ", and "
-                        + cutOff.get(lock.getBag()) + "; let it apply that first")
-                .toList();
+        List<String> sentences = new ArrayList<>();
+        for (LockRow lock : locks) {
+            if (cutOff.containsKey(lock.getBag()) && PENDING.contains(lock.getState())) {
+                sentences.add(lock.getBag() + " has yet to apply its part of " + lock.getTxn() + ", and "
+                        + cutOff.get(lock.getBag()) + "; let it apply that first");
+            } else if (lock.getState().equals("left-out") && losesWhatIsLeftOut(lock.getBag())) {
+                sentences.add(lock.getBag() + " is owed a left-out command of " + lock.getTxn()
+                        + ", and it or one of its outputs would go or change its kind; let it have that first");
+            }
+        }
+        return sentences;
     }
 
     /** A sentence for each of these holds that would be stranded, which says how to settle it. */
@@ -198,7 +265,7 @@ public final class StrandedWork {
         return change != null && change.after != null && change.after.getOutOfService();
     }
 
-    private void compare(PlanChange plan) {
+    private void compare(PlanChange plan, Map<Long, String> leaving) {
         BuildingPlan old = plan.before();
         DeviceSuccessors deviceSuccessors = plan.deviceSuccessors();
         if (!deviceSuccessors.unseated().isEmpty()) {
@@ -209,6 +276,10 @@ public final class StrandedWork {
             Change change = new Change(before, after, deviceSuccessors.leavesItsNameToAnother(before.getName()));
             if (after == null) {
                 cutOff.put(before.getName(), "the device would leave its building's site");
+                leaving.put(Units.hardwareId(before), before.getName());
+                if (before.getOutOfService()) {
+                    markedInTheSite.add(before.getName());
+                }
             } else if (change.leavesItsWire()) {
                 cutOff.put(before.getName(), "its present gateway could still write that after the move");
             }

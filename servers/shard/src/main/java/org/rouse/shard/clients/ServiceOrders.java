@@ -60,10 +60,15 @@ public final class ServiceOrders {
     public void tick() {
         for (ServiceMark mark : List.copyOf(context.state().serviceMarks().all())) {
             DeviceSpec device = context.plan().devices().get(mark.getDevice());
-            if (device != null && mark.getUntilSteadyUs() <= context.steadyUs()) {
+            if (mark.getUntilSteadyUs() > context.steadyUs()) {
+                context.ticker().within(mark.getUntilSteadyUs() - context.steadyUs());
+            } else if (device != null) {
                 putBack(device, "", "its time was up");
             } else {
-                context.ticker().within(mark.getUntilSteadyUs() - context.steadyUs());
+                context.recordAction("", "its time was up", "in-service", mark.getDevice(), "it has left the site");
+                context.log()
+                        .record(Fact.newBuilder()
+                                .setServiceMarked(ServiceMark.newBuilder().setDevice(mark.getDevice())));
             }
         }
     }

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Release;
+import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BuildingPlan;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Inheritance;
@@ -29,6 +30,9 @@ import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.state.DeviceSuccessors;
 import org.rouse.shard.state.Inheritances;
 import org.rouse.shard.state.InterlockIndex;
+import org.rouse.shard.state.JoinSnapshots;
+import org.rouse.shard.state.LeftOut;
+import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.Plan;
 
 /**
@@ -148,6 +152,7 @@ public final class PlanSwitch implements ParcelReceiver.RemovedBags {
         List<String> newcomers = newcomers(next);
         Inheritance inheritance = Inheritances.of(plan, context.plan().source().getVersion());
         context.log().record(Fact.newBuilder().setInstalled(plan).setRenamesHealth(!next.renames.isEmpty()));
+        tellOfClampedCommands(next.bags);
         inheritance.getArrivalsList().stream()
                 .filter(arrival -> context.plan().rules().containsKey(arrival.getRule()))
                 .forEach(arrival -> MovingRules.takeUp(context, arrival));
@@ -160,6 +165,24 @@ public final class PlanSwitch implements ParcelReceiver.RemovedBags {
         }
         participant.expiry().reopen();
         onInstalled.run();
+    }
+
+    /** A delivered command is clamped only when its device joins, which raises the same alarm. */
+    private void tellOfClampedCommands(Set<String> changedBags) {
+        for (String device : List.copyOf(context.state().staged().leftOutDevices())) {
+            LeftOut.owedTo(context.state(), device).stream()
+                    .flatMap(part -> part.getOpsList().stream())
+                    .filter(op -> op.hasUnclamped() && changedBags.contains(device))
+                    .map(Ops::point)
+                    .distinct()
+                    .forEach(point -> context.log()
+                            .record(Fact.newBuilder()
+                                    .setRaised(Alarm.newBuilder()
+                                            .setKind("range")
+                                            .setSubject(device)
+                                            .setText(JoinSnapshots.clampedWords(point))
+                                            .setSinceUs(context.loop().wallUs()))));
+        }
     }
 
     /** The devices that take over from none of the plan in force. */

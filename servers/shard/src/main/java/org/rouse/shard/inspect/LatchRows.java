@@ -9,17 +9,21 @@ import org.rouse.messages.proto.LatchRow;
 import org.rouse.messages.proto.SafetyCommand;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.outputs.Output;
+import org.rouse.shard.state.CommittedOutputs;
 
 /** A device's latches, as people are shown them. */
 public final class LatchRows {
     private LatchRows() {}
 
-    /** The oldest first. */
+    /** The oldest first, without those that a left-out put has reset. */
     public static List<LatchRow> of(LeaderContext context, String device) {
         List<Output> outputs = context.outputs().inUse(device);
         return Stream.concat(
                         outputs.stream()
-                                .flatMap(output -> output.latches().stream())
+                                .flatMap(
+                                        output -> output.latches().stream()
+                                                .filter(CommittedOutputs.latches(
+                                                        context.state(), device, output.point())::contains))
                                 .map(put -> row(device, put, false)),
                         outputs.stream()
                                 .flatMap(output -> output.owedLatches().stream())

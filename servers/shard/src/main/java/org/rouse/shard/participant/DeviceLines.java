@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
 import org.rouse.messages.WiredSpecs;
+import org.rouse.messages.WrittenValues;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
@@ -93,9 +94,13 @@ final class DeviceLines {
     static @Nullable String refusal(DeviceSpec device, Tuple tuple) {
         PointSpec point = device.getPoints(Plan.pointIndex(device, tuple.get(0)));
         Value value = tuple.get(1);
-        return Ranges.takes(point, value)
-                ? null
-                : Names.quoted(value.toString()) + " is outside the range of " + point.getName();
+        if (!Ranges.takes(point, value)) {
+            return Names.quoted(value.toString()) + " is outside the range of " + point.getName();
+        }
+        return WrittenValues.isBetweenStates(device, point, value)
+                ? Names.quoted(value.toString()) + " is none of the states of " + point.getName()
+                        + "; give a whole number"
+                : null;
     }
 
     static int point(DeviceSpec device, Effect effect) {

@@ -311,11 +311,7 @@ public final class Devices implements Cells.Listener {
             drop(device.getName(), part, "the device lost its memory, and the command cannot be given again");
         }
         for (String point : JoinSnapshots.outOfRange(context.state(), device)) {
-            raise(
-                    "range",
-                    device.getName(),
-                    "a command or hold of " + point
-                            + " was outside its new range, and is now the nearest value within it");
+            raise("range", device.getName(), JoinSnapshots.clampedWords(point));
         }
     }
 

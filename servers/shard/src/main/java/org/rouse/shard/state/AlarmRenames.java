@@ -3,6 +3,7 @@ package org.rouse.shard.state;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,7 +18,29 @@ import org.rouse.rules.Rule;
 
 /** Gives the alarms that have lasting causes the new names of their devices and rules. Under its old name a cause would seem to have ended. */
 final class AlarmRenames {
+    /** The kinds that follow their subjects only from cluster version 7 on. */
+    private static final Set<String> LATER_OF_RULES = Set.of("disabled", "missed", "repeat", "too-slow");
+
+    private static final Set<String> LATER_OF_DEVICES = Set.of(
+            "apart",
+            "battery",
+            "dropped",
+            "halted",
+            "handover",
+            "hold-ended",
+            "in-doubt",
+            "left-out",
+            "locked-reading",
+            "overflow",
+            "protocol",
+            "range",
+            "returned",
+            "unproven",
+            "waiting",
+            "withheld");
+
     private final boolean isVersion6;
+    private final boolean isVersion7;
     private final Map<String, String> devices;
     private final Map<String, String> rules = new HashMap<>();
 
@@ -29,6 +52,7 @@ final class AlarmRenames {
 
     private AlarmRenames(Plan old, Plan next, Inheritance inheritance, int factVersion) {
         isVersion6 = factVersion >= AlarmKey.NAMES_VERSION;
+        isVersion7 = factVersion >= DroppedOutputs.KEEPS_ALL_VERSION;
         devices = new DeviceSuccessors(old.source(), next.source()).renames();
         for (Inheritance.OfRule heir : inheritance.getRulesList()) {
             Rule from = old.rules().get(heir.getFrom());
@@ -111,7 +135,11 @@ final class AlarmRenames {
                     "overdue",
                     "settings",
                     "orphan" -> devices.getOrDefault(old, old);
-            default -> old;
+            default -> {
+                Map<String, String> names =
+                        LATER_OF_RULES.contains(kind) ? rules : LATER_OF_DEVICES.contains(kind) ? devices : Map.of();
+                yield isVersion7 ? names.getOrDefault(old, old) : old;
+            }
         };
     }
 }

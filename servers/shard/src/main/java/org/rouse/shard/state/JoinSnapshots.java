@@ -51,6 +51,11 @@ public final class JoinSnapshots {
         return points;
     }
 
+    /** The text of the alarm {@code range}. */
+    public static String clampedWords(String point) {
+        return "a command or hold of " + point + " was outside its new range, and is now the nearest value within it";
+    }
+
     /** Whether the write is over so soon that it must not be played again to a device which may have carried it out. */
     public static boolean isFleeting(Plan plan, Op op) {
         if (op.getVerb() == Verb.HOLD && HoldTerms.isBrief(op.getLastsMs())) {

@@ -46,6 +46,9 @@ final class Renames {
             if (renames.containsKey(name) || !renames.containsValue(name)) {
                 renamed.addDevices(device.toBuilder().setName(renames.getOrDefault(name, name)));
             } else {
+                if (state.factVersion >= DroppedOutputs.KEEPS_ALL_VERSION) {
+                    DroppedOutputs.note(state, device, null);
+                }
                 DeviceFacts.forget(state, name);
             }
         }

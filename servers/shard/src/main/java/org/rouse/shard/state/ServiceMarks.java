@@ -49,6 +49,14 @@ public final class ServiceMarks {
         byDevice.remove(device);
     }
 
+    /** A unit that has left the site has its mark under a name that no device can have. */
+    void move(String from, String to) {
+        ServiceMark mark = byDevice.remove(from);
+        if (mark != null) {
+            note(mark.toBuilder().setDevice(to).build());
+        }
+    }
+
     void rename(Map<String, String> renames) {
         List<ServiceMark> marks = List.copyOf(all());
         byDevice.clear();
@@ -64,7 +72,8 @@ public final class ServiceMarks {
     /** Somebody may be at work on a device now, so the marks that are here stay. */
     void restore(BuildingImage.Oversight oversight, Plan plan, long steadyUs) {
         oversight.getOutOfServiceList().stream()
-                .filter(mark -> plan.devices().containsKey(mark.getDevice()))
+                .filter(mark ->
+                        plan.devices().containsKey(mark.getDevice()) || DroppedOutputs.isAUnit(mark.getDevice()))
                 .forEach(mark -> byDevice.putIfAbsent(mark.getDevice(), shifted(mark, steadyUs)));
     }
 

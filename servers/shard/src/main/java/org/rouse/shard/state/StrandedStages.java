@@ -15,25 +15,47 @@ import org.rouse.messages.proto.TxnId;
 import org.rouse.messages.proto.Verb;
 import org.rouse.shard.proto.PendingPart;
 import org.rouse.shard.proto.StagedPart;
-import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
 
 /** What an edit, a restore or a lost log does to the {@link StagedParts} that it finds waiting. */
 final class StrandedStages {
     private StrandedStages() {}
 
-    /** Gives up what the new version of the site has no place for. */
+    /** Gives up what the new version of the site has no place for. What was left out has committed, so it is clamped like a delivered command. */
     static void followPlan(ShardState state) {
-        Predicate<Op> impossible = op -> isHomeless(state.plan, op)
-                || (state.factVersion >= 3 && Ops.isOnADevice(op) && isRefused(state.plan, op));
-        for (StagedPart part : state.staged.all()) {
+        for (StagedPart owed : state.staged.all()) {
+            boolean hasCommitted = state.factVersion >= DroppedOutputs.KEEPS_ALL_VERSION && LeftOut.is(owed);
+            StagedPart part = hasCommitted ? clamped(state.plan, owed) : owed;
+            Predicate<Op> impossible = op -> isHomeless(state.plan, op)
+                    || (state.factVersion >= 3 && Ops.isOnADevice(op) && isRefused(state.plan, op, hasCommitted));
             if (Lists.any(part.getOpsList(), impossible)) {
                 state.staged.change(
-                        part,
+                        owed,
                         StagedParts.without(part, impossible, "a new version of the site")
                                 .setWasCountered(part.getHasLater() || part.getIsTied()));
+            } else if (!part.equals(owed)) {
+                state.staged.change(owed, part.toBuilder());
             }
         }
         state.staged.sweepAll();
+    }
+
+    /** Each edit starts from the value that was committed, so a rollback brings that back. */
+    private static StagedPart clamped(Plan plan, StagedPart part) {
+        StagedPart.Builder clamped = part.toBuilder().clearOps();
+        for (Op op : part.getOpsList()) {
+            Op.Builder now = op.toBuilder();
+            if (op.getVerb() != Verb.RELEASE && !isHomeless(plan, op)) {
+                Value committed = op.hasUnclamped() ? Protos.value(op.getUnclamped()) : PriorityLayers.value(op);
+                Value nearest = Ranges.nearest(pointOf(plan, op), committed);
+                now.clearUnclamped().getEntryBuilder().getTupleBuilder().setFields(1, Protos.data(nearest));
+                if (!nearest.equals(committed)) {
+                    now.setUnclamped(Protos.data(committed));
+                }
+            }
+            clamped.addOps(now);
+        }
+        return clamped.build();
     }
 
     /** A backup takes the place of every op that has yet to be sent, unless it has that too. */
@@ -108,13 +130,16 @@ final class StrandedStages {
     }
 
     /** Whether the write's point, which the site still has, would no longer take it. */
-    private static boolean isRefused(Plan plan, Op op) {
-        DeviceSpec device = requireNonNull(plan.devices().get(op.getBag()));
-        Tuple tuple = Protos.tuple(op.getEntry().getTuple());
-        PointSpec point = device.getPoints(Plan.pointIndex(device, tuple.get(0)));
+    private static boolean isRefused(Plan plan, Op op, boolean hasCommitted) {
+        PointSpec point = pointOf(plan, op);
         return op.getVerb() != Verb.RELEASE
-                && (!Ranges.takes(point, tuple.get(1))
-                        || (op.getVerb() == Verb.HOLD && !point.hasInitial())
-                        || (op.getIfAble() && !plan.lasts(op.getBag(), tuple.get(0))));
+                && (!Ranges.takes(point, PriorityLayers.value(op))
+                        || (op.getVerb() == Verb.HOLD && !point.hasInitial() && !hasCommitted)
+                        || (op.getIfAble() && !plan.lasts(op.getBag(), Value.of(point.getName()))));
+    }
+
+    private static PointSpec pointOf(Plan plan, Op op) {
+        DeviceSpec device = requireNonNull(plan.devices().get(op.getBag()));
+        return device.getPoints(Plan.pointIndex(device, Value.of(Ops.point(op))));
     }
 }

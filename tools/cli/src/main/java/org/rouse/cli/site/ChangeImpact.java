@@ -2,6 +2,7 @@ package org.rouse.cli.site;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -113,7 +114,12 @@ record ChangeImpact(
                 active.missing().stream()
                         .filter(strandedWork.buildings()::contains)
                         .toList(),
-                strandedWork.amongParts(locks),
+                Stream.concat(
+                                strandedWork.amongParts(locks).stream(),
+                                strandedWork
+                                        .amongDevices(devicesIn(strandedWork.buildingsWithEmigrants(), client))
+                                        .stream())
+                        .toList(),
                 strandedWork.devicesWithEvents().stream()
                         .flatMap(device -> strandedWork.amongEvents(device, points(client.read(device, null))).stream())
                         .toList(),
@@ -122,8 +128,8 @@ record ChangeImpact(
                 lost(new TupleLosses(preview.changes(), EditWaivers.NONE), client));
     }
 
-    private static List<String> disarmed(DisarmedRules disarming, RouseClient client) {
-        List<DeviceRow> devices = disarming.buildings().stream()
+    private static List<DeviceRow> devicesIn(Collection<String> buildings, RouseClient client) {
+        return buildings.stream()
                 .flatMap(building -> AllDevices.in(building, client).stream())
                 .map(device -> DeviceRow.newBuilder()
                         .setName(device.name())
@@ -131,7 +137,11 @@ record ChangeImpact(
                         .setNeverJoined(device.neverJoined())
                         .build())
                 .toList();
-        return Stream.concat(disarming.ended().stream(), disarming.among(devices).stream())
+    }
+
+    private static List<String> disarmed(DisarmedRules disarming, RouseClient client) {
+        return Stream.concat(
+                        disarming.ended().stream(), disarming.among(devicesIn(disarming.buildings(), client)).stream())
                 .toList();
     }
 
