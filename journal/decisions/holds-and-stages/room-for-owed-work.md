@@ -33,3 +33,6 @@ the total is within it.
 
 With no cap on a device's waits, their cost mattered more. `PartIndex` finds a commit's parts without a scan, and a leader reviews 64 commits at a time, `safety` ones at once.
 A command to a device still looks at each part that waits on it.
+
+The slices first followed one another through `whenThereIsTime`, and so all ran in one task: a lane is charged only when the leader's queue runs dry. The test showed it only
+after it had been made to fail on the old code, which at first it had not. Each slice has a turn of its own now.

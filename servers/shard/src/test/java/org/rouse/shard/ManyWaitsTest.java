@@ -22,15 +22,15 @@ class ManyWaitsTest {
     void noTaskReviewsThemAll(boolean failsOver) {
         campus.gateway("a").sample("a/co2", 1);
         begin("put a/count (1); then when rd a/co2 (\"v\", > 5) within 1h; put a/store (1)");
-        campus.usAClockRead = 50;
+        campus.usAClockRead = 200;
         if (failsOver) {
-            campus.log("a").electAnother();
+            campus.loop().execute(campus.log("a")::electAnother);
         } else {
             campus.gateway("a").sample("a/co2", 2);
         }
         campus.pass(2_000);
 
-        assertThat(campus.longestTaskUs).isLessThan(200_000);
+        assertThat(campus.longestTaskUs).isLessThan(150_000);
         campus.usAClockRead = 0;
         List<ShardReply> reply = campus.submit("stop", "put a/fan (\"v\", 0)", Urgency.SAFETY);
         campus.gateway("a").sample("a/co2", 9);

@@ -65,7 +65,10 @@ class HarmfulEditTest {
 
         site.sample("b1/lab/smoke", "alarm", Value.of(true));
         assertThat(site.tuples("b1/lab/fan-a")).containsExactly("(\"speed\", 0)");
-        assertThat(apply(edit, DISARM).changed()).isTrue();
+        boolean removesALatchedFan = was.startsWith("b1/lab/fan-b") && is.isEmpty();
+        assertThat(apply(edit, new EditWaivers(removesALatchedFan, DISARM.disarm(), DISARM.dropTuples()))
+                        .changed())
+                .isTrue();
     }
 
     @ParameterizedTest

@@ -145,7 +145,7 @@ class StageInItsTurnTest {
 
     @Test
     void aProofPassesAfterItsSensorHasBeenLeftOut() {
-        commit(NORMAL, "put b1/fan ('v', 80)" + PROOF + "else; put b1/valve ('v', 1)");
+        commit(NORMAL, "put b1/notes (1)" + PROOF + "else; put b1/valve ('v', 1)");
         leaveOut("b1/airflow", 3600);
         leaveOut("b1/airflow", 0);
         flow();

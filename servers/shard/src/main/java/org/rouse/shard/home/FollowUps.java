@@ -126,7 +126,7 @@ public final class FollowUps {
         this.home = home;
     }
 
-    /** One reading or one command may bear on thousands of commits. Those past the first few wait for the leader's time, but for {@code safety}. */
+    /** One reading or one command may bear on thousands of commits. Those past the first few wait for later turns, but for {@code safety}. */
     public void changed(TxnId txn) {
         if (toReview.size() >= REVIEWS_AT_ONCE && !isSafety(txn)) {
             putOff(txn);
@@ -147,7 +147,7 @@ public final class FollowUps {
     private void putOff(TxnId txn) {
         if (putOff.add(txn) && !hasASliceToCome) {
             hasASliceToCome = true;
-            context.agenda().whenThereIsTime(this::reviewASlice);
+            context.agenda().after(0, this::reviewASlice);
         }
     }
 
@@ -159,7 +159,7 @@ public final class FollowUps {
         }
         hasASliceToCome = !putOff.isEmpty();
         if (hasASliceToCome) {
-            context.agenda().whenThereIsTime(this::reviewASlice);
+            context.agenda().after(0, this::reviewASlice);
         }
     }
 
@@ -191,7 +191,8 @@ public final class FollowUps {
         List<TxnId> due = new ArrayList<>(
                 hasTakenOver ? Set.of() : context.state().staged().transactions());
         hasTakenOver = true;
-        while (!dues.isEmpty() && dues.element().atUs <= context.steadyUs()) {
+        long nowUs = context.steadyUs();
+        while (!dues.isEmpty() && dues.element().atUs <= nowUs) {
             Due next = dues.remove();
             Course course = courses.get(next.txn);
             if (course != null && course.dueUs == next.atUs) {

@@ -12,7 +12,8 @@ final class WaiverOptions {
     // good, after reading what `plan` lists. See journal/mended-bugs/site-edits/removed-device-shows-applied.md.
     @Option(
             names = "--abandon-holds",
-            description = "Go ahead even if holds are left that no rule can end, as on a device that is gone.")
+            description =
+                    "Go ahead even if holds are left that no rule can end, or commands are lost, as on a device that is gone.")
     private boolean abandonsHolds;
 
     // Lets a safety rule be retired, or its device be changed before it is visited. It is off because the plant is then
