@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.rouse.rules.Aggregate;
 import org.rouse.rules.Priority;
@@ -50,8 +49,7 @@ final class AggregateBag extends DerivedBag {
     private final AggregateTally tally;
     private final Pattern reading;
 
-    /** Hears that rules may see another value, though the bag has not changed. */
-    private final Consumer<String> onView;
+    private final Listener listener;
 
     /** The lags that this leader has last given to the feed. */
     private List<Lags.Due> fed;
@@ -59,16 +57,22 @@ final class AggregateBag extends DerivedBag {
     /** The last change of a reading that its latest value was worked out from. */
     private long workedOutUpTo;
 
+    private long workedOutUs = Long.MIN_VALUE;
+
+    /** Hears of what the bag does not show. */
+    interface Listener {
+        /** Rules may see another value, though the bag has not changed. */
+        void viewChanged(String bag);
+
+        /** A reading gives these tuples. The bag never shows them if the next reading comes first. */
+        void moved(String bag, List<Tuple> tuples);
+    }
+
     AggregateBag(
-            LeaderContext context,
-            Home home,
-            String bag,
-            Priority priority,
-            Aggregate aggregate,
-            Consumer<String> onView) {
+            LeaderContext context, Home home, String bag, Priority priority, Aggregate aggregate, Listener listener) {
         super(context, home, bag, priority, isPressing(context, bag, priority) ? 0 : SPACING_US);
         this.aggregate = aggregate;
-        this.onView = onView;
+        this.listener = listener;
         fed = context.state().lags().of(bag).getDuesList();
         tally = new AggregateTally(aggregate);
         reading = new Pattern(List.of(Condition.equalTo(Value.of(aggregate.point())), Condition.ANY));
@@ -87,7 +91,7 @@ final class AggregateBag extends DerivedBag {
         if (!change().isEmpty()) {
             // Nobody knows which readings the bag lacks.
             List<Tuple> due = wanted(tuples(bag));
-            aggregate.devices().forEach(device -> context.aggregateLags().note(bag, device, due));
+            aggregate.devices().forEach(device -> context.aggregateLags().note(bag, device, due, Long.MIN_VALUE));
         }
     }
 
@@ -102,7 +106,9 @@ final class AggregateBag extends DerivedBag {
             catchUp();
             reviewSoon();
         } else if (count(name)) {
-            context.aggregateLags().note(bag, name, wanted(tuples(bag)));
+            List<Tuple> due = wanted(tuples(bag));
+            context.aggregateLags().note(bag, name, due, context.steadyUs());
+            listener.moved(bag, due);
             feedLags();
             reviewSoon();
         }
@@ -111,16 +117,17 @@ final class AggregateBag extends DerivedBag {
     @Override
     void workedOut(boolean isShown) {
         workedOutUpTo = context.aggregateLags().lastChange();
+        workedOutUs = context.steadyUs();
         if (isShown) {
             if (context.aggregateLags().hides(bag, tuples(bag))) {
-                onView.accept(bag);
+                listener.viewChanged(bag);
             }
             catchUp();
         }
     }
 
     private void catchUp() {
-        if (context.aggregateLags().shown(bag, workedOutUpTo)) {
+        if (context.aggregateLags().shown(bag, workedOutUpTo, workedOutUs)) {
             context.wakeups().signal(bag);
             feedLags();
         }

@@ -26,6 +26,7 @@ import org.rouse.shard.firing.Firings;
 import org.rouse.shard.home.Home;
 import org.rouse.shard.leading.ErrorSource;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.tuples.Tuple;
 
 /** A building's {@link Control}s, indexed by the bags that they follow. None has logged state but the tuples of its store bag. */
 public final class Controls {
@@ -65,7 +66,7 @@ public final class Controls {
                                 bag,
                                 priorities.getOrDefault(bag, Priority.NORMAL),
                                 aggregate,
-                                this::viewChanged)
+                                new Views())
                         .retire();
             }
         });
@@ -83,7 +84,7 @@ public final class Controls {
             Priority priority = readers.getOrDefault(bag, Priority.NORMAL);
             if (derivation instanceof Aggregate aggregate) {
                 // A plan may give a name to another device, and tells of no change in its bag. So this counts afresh.
-                AggregateBag counted = new AggregateBag(context, home, bag, priority, aggregate, this::viewChanged);
+                AggregateBag counted = new AggregateBag(context, home, bag, priority, aggregate, new Views());
                 counted.feedLags();
                 controls.put(List.of(bag), counted);
             } else if (derivation instanceof Setting setting) {
@@ -134,10 +135,18 @@ public final class Controls {
         }
     }
 
-    private void viewChanged(String aggregate) {
-        firings.bagChanged(aggregate);
-        feeds.bagChanged(aggregate);
-        following.getOrDefault(aggregate, List.of()).forEach(Control::reviewSoon);
+    private final class Views implements AggregateBag.Listener {
+        @Override
+        public void moved(String aggregate, List<Tuple> tuples) {
+            firings.aggregateMoved(aggregate, tuples);
+        }
+
+        @Override
+        public void viewChanged(String aggregate) {
+            firings.bagChanged(aggregate);
+            feeds.bagChanged(aggregate);
+            following.getOrDefault(aggregate, List.of()).forEach(Control::reviewSoon);
+        }
     }
 
     /** Of the loops that are due. */

@@ -10,10 +10,13 @@ import org.rouse.messages.proto.Pause;
 import org.rouse.rules.Aggregate;
 import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
+import org.rouse.rules.matching.Bags;
 import org.rouse.rules.matching.Matcher;
+import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Mark;
 import org.rouse.shard.state.Lists;
+import org.rouse.tuples.Entry;
 import org.rouse.tuples.Tuple;
 
 /**
@@ -33,6 +36,7 @@ final class UnknownAggregates {
 
     private List<String> inDoubt = List.of();
     private boolean endsTheMatch;
+    private boolean fails;
 
     UnknownAggregates(Trigger trigger, LeaderContext context, List<String> watched) {
         this.trigger = trigger;
@@ -68,7 +72,28 @@ final class UnknownAggregates {
         return false;
     }
 
-    /** True once, when a {@code safety} rule is to take the match that stands for a new one. */
+    /** Whether this value of an aggregate fails the lines, or follows one that did. A timer then begins again, whatever the bag has shown. */
+    boolean breaksUnseen(String aggregate, List<Tuple> tuples) {
+        Mark mark = trigger.logged().mark();
+        boolean failed = fails;
+        fails = false;
+        if (mark == null || mark.getFired() || trigger.inputs.lackOne()) {
+            return false;
+        }
+        Bags shown = trigger.inputs.view(trigger.inputs.gone);
+        Bags due = (bag, pattern) -> bag.equals(aggregate)
+                ? Overlay.only(
+                        tuples.stream()
+                                .map(tuple -> new Entry(Long.MAX_VALUE, tuple))
+                                .iterator(),
+                        entry -> pattern.fits(entry.tuple()))
+                : shown.find(bag, pattern);
+        fails = !(Matcher.solve(trigger.rule.when(), Map.of(), due) instanceof Matcher.Solution);
+        endsTheMatch |= fails || failed;
+        return fails || failed;
+    }
+
+    /** True once, when the rule is to take the match that stands for a new one. */
     boolean takeEnd() {
         boolean ends = endsTheMatch;
         endsTheMatch = false;

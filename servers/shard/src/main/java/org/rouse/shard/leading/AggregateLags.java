@@ -23,6 +23,9 @@ import org.rouse.tuples.Tuple;
  */
 public final class AggregateLags {
     private final Map<String, Map<String, Due>> byBagAndDevice = new HashMap<>();
+    /** For each of those bags, a time at which its value was still right. */
+    private final Map<String, Long> rightUs = new HashMap<>();
+
     private final ShardState state;
     private long changes;
 
@@ -33,7 +36,9 @@ public final class AggregateLags {
         this.state = state;
     }
 
-    public void note(String bag, String device, List<Tuple> tuples) {
+    /** The device's change, after which the bag should hold these tuples, was logged at this time or later. */
+    public void note(String bag, String device, List<Tuple> tuples, long atUs) {
+        rightUs.putIfAbsent(bag, atUs);
         byBagAndDevice.computeIfAbsent(bag, any -> new HashMap<>()).put(device, new Due(++changes, tuples));
     }
 
@@ -42,14 +47,16 @@ public final class AggregateLags {
         return changes;
     }
 
-    /** The bag has every change up to this one. Gives whether it had lacked any. */
-    public boolean shown(String bag, long change) {
+    /** The bag has every change up to this one. That was the last at this time. Gives whether it had lacked any. */
+    public boolean shown(String bag, long change, long atUs) {
+        rightUs.computeIfPresent(bag, (same, beforeUs) -> Math.max(beforeUs, atUs));
         Map<String, Due> lacked = byBagAndDevice.get(bag);
         if (lacked == null || !lacked.values().removeIf(due -> due.change <= change)) {
             return false;
         }
         if (lacked.isEmpty()) {
             byBagAndDevice.remove(bag);
+            rightUs.remove(bag);
         }
         return true;
     }
@@ -60,6 +67,16 @@ public final class AggregateLags {
         return lacked != null
                 && lacked.values().stream()
                         .anyMatch(due -> due.tuples.size() != shown.size() || !due.tuples.containsAll(shown));
+    }
+
+    /** Whether the bag has been at another value than its readings give ever since before this time. */
+    public boolean isOlderThan(String bag, long us) {
+        return rightUs.getOrDefault(bag, Long.MAX_VALUE) < us
+                && hides(
+                        bag,
+                        state.shardBags().entries(bag).stream()
+                                .map(Entry::tuple)
+                                .toList());
     }
 
     /** Those of the devices that other buildings follow. */
@@ -77,6 +94,7 @@ public final class AggregateLags {
 
     public void clear() {
         byBagAndDevice.clear();
+        rightUs.clear();
     }
 
     public boolean isEmpty() {

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Reason;
 import org.rouse.rules.matching.Effect;
@@ -11,7 +12,10 @@ import org.rouse.shard.leading.AggregateLags;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Progress;
 
-/** Keeps a branch from reading a device beside an aggregate that lacks its newest reading. It lets go, so that the aggregate can change. */
+/**
+ * Keeps a branch from reading a device beside an aggregate that lacks its newest reading, or any aggregate that has been wrong for longer than
+ * the branch has left. It lets go, so that the aggregate can change.
+ */
 final class AggregateReads {
     private AggregateReads() {}
 
@@ -21,13 +25,19 @@ final class AggregateReads {
         if (lags.isEmpty()) {
             return null;
         }
-        if (step.isEmpty()) {
-            return objectionToPins(branch, context);
-        }
         Set<String> now = new HashSet<>();
         addRead(step, now);
         Set<String> all = new HashSet<>(now);
         branch.claims.values().forEach(claim -> addRead(claim.effects, all));
+        for (String bag : new TreeSet<>(all)) {
+            if (lags.isOlderThan(bag, context.steadyUs() - branch.request.getLeftUs())) {
+                return stop(branch, bag);
+            }
+        }
+        if (step.isEmpty()) {
+            return objectionToPins(branch, context);
+        }
+
         return all.stream()
                 .filter(bag -> lags.lacksAny(bag, now.contains(bag) ? all : now))
                 .min(String::compareTo)
