@@ -35,6 +35,11 @@ final class EditedCampus extends OperatedCampus {
     }
 
     EditedCampus(SiteFiles files, LongFunction<Flash> flash) {
+        this(files, flash, List.of());
+    }
+
+    /** The {@code unpowered} devices never join until their fault is ended. */
+    EditedCampus(SiteFiles files, LongFunction<Flash> flash, List<String> unpowered) {
         super(files, Instant.parse("2027-01-04T12:00:00Z"), Map.of(), flash);
         campus.startCoordinators();
         pass(3);
@@ -42,6 +47,7 @@ final class EditedCampus extends OperatedCampus {
         campus.startGateways();
         pass(3);
         campus.powerDevicesOn();
+        unpowered.forEach(name -> device(name, Action.KILL, true));
         pass(24);
     }
 

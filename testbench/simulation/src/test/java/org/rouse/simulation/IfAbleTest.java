@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.hardware.MemoryFlash;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
@@ -57,6 +58,20 @@ class IfAbleTest {
         revive("b1/damper");
         assertThat(site.moves("b1/damper")).containsExactly("(\"open\", 1)");
         assertThat(site.alarms("b1", "left-out")).isEmpty();
+    }
+
+    @Test
+    void aDeviceThatHasNeverJoinedIsLeftOutAndIsGivenItsCommandWhenItDoes() {
+        EditedCampus fresh = new EditedCampus(
+                EditedCampus.files(POINTS, "", Map.of()), id -> new MemoryFlash(), List.of("b1/damper"));
+
+        Decision decision = fresh.await(fresh.send("k", BOTH)).getAnswer().getDecision();
+        assertThat(decision.getOpsList()).extracting(Op::getLeftOut).containsExactly("silent", "");
+
+        fresh.device("b1/damper", Action.KILL, false);
+        fresh.pass(30);
+        assertThat(fresh.moves("b1/damper")).containsExactly("(\"open\", 1)");
+        assertThat(fresh.alarms("b1", "left-out")).isEmpty();
     }
 
     @Test

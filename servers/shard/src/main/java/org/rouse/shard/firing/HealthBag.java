@@ -137,11 +137,16 @@ public final class HealthBag implements Cells.Listener {
             beginSweep();
         }
         sweepSome();
-        // No gateway tells of a silence that the leader has found by itself, in a device's windows.
+        // No gateway tells of a silence that the leader has found by itself: in a device's windows, or of one that has
+        // never joined.
         for (String name : List.copyOf(devices.silentSince().keySet())) {
             DeviceSpec device = context.plan().devices().get(name);
-            if (device != null && !device.getOnDemand() && LeftOut.absence(context.state(), name) == null) {
+            boolean isNew = device != null && context.state().device(name).incarnation() == 0;
+            if (device != null && (isNew || !device.getOnDemand()) && LeftOut.absence(context.state(), name) == null) {
                 review(device);
+                if (isNew) {
+                    context.wakeups().signal(name);
+                }
             }
         }
         silentDevices.tick();

@@ -23,7 +23,7 @@ final class AbleCommands {
     private AbleCommands() {}
 
     /** The step's effects, with those on such devices left out. A device that an earlier step has claimed stays in or out. */
-    static List<Effect> leaveOut(LeaderContext context, Branch branch, List<Effect> asked) {
+    static List<Effect> leaveOut(LeaderContext context, Reachability reach, Branch branch, List<Effect> asked) {
         ShardState state = context.state();
         boolean takesAWord = !state.serviceMarks().isEmpty() && takesAnOperatorsWord(branch);
         Predicate<Effect> isAble = effect -> effect.ifAble() || (takesAWord && isWaived(state, effect));
@@ -36,6 +36,9 @@ final class AbleCommands {
         step.replaceAll(effect -> {
             BagClaim claim = branch.claims.get(effect.bag());
             Fitness absence = claim != null ? claim.leftOut : LeftOut.absence(state, effect.bag());
+            if (absence == null && !needed.contains(effect.bag())) {
+                reach.awaitFirstJoin(effect.bag());
+            }
             if (absence == null || needed.contains(effect.bag())) {
                 return effect;
             }

@@ -3,9 +3,11 @@ package org.rouse.shard.participant;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.DeviceSpec;
@@ -39,6 +41,9 @@ final class Reachability {
 
     private static final int MEETING_SLACK_MS = 1_000;
 
+    /** Firmware first asks within 2 s of getting power. */
+    private static final long ASKS_TO_JOIN_WITHIN_US = 3_000_000;
+
     final ReturningDevices returning;
 
     private final LeaderContext context;
@@ -49,6 +54,7 @@ final class Reachability {
     private final Map<String, Long> probed = new HashMap<>();
     private final Map<String, Long> answered = new HashMap<>();
     private final Map<String, Long> askedToJoin = new HashMap<>();
+    private final Set<String> awaitedToJoin = new HashSet<>();
     private final JoinOrder joinOrder;
     private final UnansweredDevices unanswered = new UnansweredDevices();
     private final Pings pings = new Pings();
@@ -237,6 +243,19 @@ final class Reachability {
         return attentiveUntil.getOrDefault(device.getName(), Long.MIN_VALUE) > context.steadyUs() + forUs;
     }
 
+    /** Nobody can seek a device that has never joined. One that has power asks to, so it is silent if it does not do that soon. */
+    void awaitFirstJoin(String name) {
+        if (context.state().device(name).incarnation() == 0 && awaitedToJoin.add(name)) {
+            context.agenda().after(ASKS_TO_JOIN_WITHIN_US, () -> {
+                DeviceSpec device = context.plan().devices().get(name);
+                if (awaitedToJoin.remove(name) && device != null && cells.reaches(device)) {
+                    silent(device);
+                    context.ticker().within(0);
+                }
+            });
+        }
+    }
+
     void silent(DeviceSpec device) {
         silentSince.putIfAbsent(device.getName(), context.steadyUs());
     }
@@ -249,6 +268,7 @@ final class Reachability {
     void heard(DeviceSpec device) {
         pings.heard(device.getName(), context.steadyUs());
         searches.forget(device.getName());
+        awaitedToJoin.remove(device.getName());
         boolean doubted = unanswered.forget(device.getName());
         if (silentSince.remove(device.getName()) != null || doubted) {
             probed.remove(device.getName());
