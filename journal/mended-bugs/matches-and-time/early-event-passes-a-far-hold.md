@@ -6,4 +6,4 @@ A copy of a far bag shows no holds, so the event stayed admitted while its attem
 
 `rouse check` refuses the form, as it does for `when for`, and says how to move the rule. A stored site goes on with a warning, and its rule now discards its events as soon as a firing meets such a hold. It still cannot see a hold that began and ended between two attempts.
 
-`RuleHomesTest#earlyEventsCannotBeToldByAFarOutput` shows it. The design is in [the dates and order of events](../../decisions/rules/dates-and-order-of-events.md).
+`RuleHomesTest#earlyEventsCannotBeToldByAFarOutput` and `WaitingEventsTest#aStoredRuleDiscardsAPressThatMeetsAFarHold` show it. The design is in [the dates and order of events](../../decisions/rules/dates-and-order-of-events.md).

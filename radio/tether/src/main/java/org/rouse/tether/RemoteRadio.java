@@ -87,7 +87,8 @@ public final class RemoteRadio implements GatewayRadio {
     }
 
     private void greet() {
-        unanswered += isPresent() ? 1 : 0;
+        boolean isAnswered = pingedSinceGreeting && pinger == null;
+        unanswered += isPresent() && !isAnswered ? 1 : 0;
         if (!pingedSinceGreeting) {
             attach();
         }

@@ -244,14 +244,17 @@ final class EarlyEventFilter {
         isFirst = false;
     }
 
-    /** A copy shows no holds, so new sites may not read a far output. One that a release before had accepted learns of them from its firing. */
+    /** A copy shows no holds, so new sites may not read a far output. A stored one learns of them from its firing. */
     private boolean hasMetAFarHold() {
         HomeTransaction firing = trigger.foremost();
         Progress hindrance = firing == null ? null : firing.hindrance();
         return hindrance != null
                 && hindrance.getHeld()
                 && context.plan().imports(hindrance.getBag())
-                && Lists.any(lines.others, line -> line.bag().equals(hindrance.getBag()));
+                && Lists.any(lines.others, line -> line.bag().equals(hindrance.getBag()))
+                && rule.courses().stream()
+                        .flatMap(List::stream)
+                        .noneMatch(line -> hindrance.getBag().equals(line.bag()));
     }
 
     /** The latest that the change which has set the review off can have happened. A sample is never dated before it was taken. */
