@@ -12,12 +12,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.ClusterStatus;
 import org.rouse.coordinator.Coordinator;
 import org.rouse.coordinator.EditWaivers;
@@ -288,7 +288,7 @@ public final class Backups {
         return version().thenCompose(before -> owe(paused, found -> true)
                 .exceptionallyCompose(failure -> giveUp(paused, failure))
                 .thenCompose(owed -> apply.get()
-                        .exceptionallyCompose(failure -> isRefusal(failure.getCause())
+                        .exceptionallyCompose(failure -> isRefusal(failure)
                                 ? version()
                                         .thenCompose(after -> after.equals(before)
                                                 ? giveUp(paused, failure)
@@ -297,8 +297,9 @@ public final class Backups {
     }
 
     /** After any other failure, the edit may yet be made. */
-    private static boolean isRefusal(@Nullable Throwable failure) {
-        return failure instanceof MistakeException || failure instanceof OutOfReachException;
+    private static boolean isRefusal(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof MistakeException || cause instanceof OutOfReachException;
     }
 
     /** Frees each building that can be reached, and then fails. */
