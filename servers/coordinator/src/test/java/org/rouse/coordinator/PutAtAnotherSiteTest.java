@@ -56,6 +56,24 @@ class PutAtAnotherSiteTest {
         assertThat(alarms(4, "b3")).doesNotContain("waiting b1");
     }
 
+    @Test
+    void anOrderThatIsOnItsWayWhenItsSetpointIsNarrowedCountsAsOneThatHadArrived() {
+        String rule = "rule tell-%1$d\nwhen\nget b3/notes (%1$d)\ndo\nput b1/wanted (\"value\", %1$d)\nend\n";
+        operator.apply(1, site("setpoint b1/wanted holds 5 in 0..9 \"\"\n" + rule.formatted(2) + rule.formatted(9)));
+        submit(4, "b3", "put b3/notes (2)");
+        operator.waitS(3);
+        cluster.loses = "shard/b1"::equals;
+        submit(4, "b3", "put b3/notes (9)");
+        operator.waitS(3);
+        operator.apply(1, site("setpoint b1/wanted holds 5 in 0..7 \"\"\n"));
+
+        cluster.loses = mailbox -> false;
+        operator.waitS(5);
+
+        assertThat(cluster.await(cluster.submit(1, "b1", "look", "rd b1/wanted (7)")))
+                .matches(TestOperator::isCommitted);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aBackupHasEachPutOnceWhetherOrNotItHadArrived(boolean onEmptyDisks) {

@@ -31,6 +31,11 @@ public record Setpoint(BigDecimal declared, BigDecimal min, BigDecimal max, Stri
                         .strip();
     }
 
+    @Override
+    public boolean heeds(Tuple order) {
+        return wantedBy(order) != null;
+    }
+
     /** An edit may have narrowed the range since the order. */
     @Override
     public Value valueAt(List<Tuple> tuples, @Nullable ZonedDateTime time) {

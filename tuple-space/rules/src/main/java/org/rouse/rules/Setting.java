@@ -20,6 +20,11 @@ public sealed interface Setting extends Derivation permits Setpoint, WeeklySched
     @Nullable
     String objectionTo(Tuple order);
 
+    /** Whether an order that has been committed counts, though an edit may have changed the declaration since. */
+    default boolean heeds(Tuple order) {
+        return objectionTo(order) == null;
+    }
+
     /** The bag's tuples without those that no longer say anything. */
     default List<Tuple> tidied(List<Tuple> tuples) {
         return tuples;

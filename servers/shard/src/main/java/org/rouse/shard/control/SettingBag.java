@@ -66,12 +66,12 @@ final class SettingBag extends DerivedBag {
         List<Tuple> needed = setting.tidied(shown);
         Value value = setting.valueAt(
                 needed, ClockFacts.shownTime(context.state(), context.loop().wallUs()));
-        // Of two orders that differ only in their last field, the newer stays if it is sound.
+        // Of two orders that differ only in their last field, the newer stays if it counts.
         Map<List<Value>, Tuple> wanted = new LinkedHashMap<>();
         needed.forEach(tuple -> wanted.merge(
                 tuple.fields().subList(0, tuple.size() - 1),
                 tuple,
-                (older, newer) -> setting.objectionTo(newer) == null ? newer : older));
+                (older, newer) -> setting.heeds(newer) ? newer : older));
         if (value != null) {
             wanted.put(List.of(), Tuple.of(value));
         }
