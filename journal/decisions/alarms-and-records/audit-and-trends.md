@@ -37,7 +37,7 @@ That run has the peak's rate in each building. It was starved of processor time 
 - A backup first failed while any leader lacked some of the audit. `ForcedRecoveryTest` showed that a lone survivor then cannot be backed up at all. It is now taken, with a warning.
 - A store counted as lacking until it was told how its member had started. A founder that replays its whole log is told nothing, so it lacked for ever.
 
-**Left.** The reason for a token that is revoked at a site whose line is down does not reach the catalog. The audit may show, on some members, commits that a forced recovery has since undone.
+**Left.** The reason for a token that is revoked at a site whose line is down does not reach the catalog. The audit may show, on some members, commits that a forced recovery has since undone. Both were mended after the second reading, below. `LastingAuditTest#whatAForcedRecoveryUndidIsMarkedInTheAuditOfTheMembersThatReturn` shows the second.
 
 ## What a second reading found
 

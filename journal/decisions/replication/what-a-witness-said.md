@@ -18,4 +18,6 @@
 
 **A wrong guess.** A witness heard after the building has moved on might pause it where it now is. But the same word comes when the move was made from the latest disk and the old one returned afterwards, and then the new members lack nothing. So a log is judged only while it has one voter.
 
+**A mistake on the way.** The voters were first read as the member was made, before it had taken up the changes in its log. A building that had moved to its coordinator was then not judged. A test of a building in the data centres showed it.
+
 **What is left.** A mark of 0.5.0 has no listed life, and is compared as before, though the verdict is kept. An old disk that is moved away before any witness objects is not found out.

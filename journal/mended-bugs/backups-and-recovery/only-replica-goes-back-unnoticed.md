@@ -40,4 +40,14 @@ By then it has led a later term, so that witness may no longer object after one 
 
 A cluster of one coordinator, and a building of one replica in the data centres, have no such witnesses. Nodes of 0.4.1 keep no marks.
 
+## A second reading
+
+The two runs above are alike in everything that Rouse can see, so the argument stands for work that no witness heard. Three of the other limits did not need to be there.
+
+| Limit | Now |
+|---|---|
+| A late witness no longer objects after a restart. | [It does.](restart-silences-an-old-disks-witness.md) |
+| A building of one replica in the data centres has no witness. | The other coordinators are its witnesses. It costs a small message to the catalog's leader for each turn's commits. `LaterWorkTest#theOtherCoordinatorsSpeakAgainst…` |
+| A cluster of one coordinator has none. | **Still so, and a fix is possible:** its gateways could keep its marks, as a site's do. Each start would then wait up to 3 s for one, and the catalog would still have no witness. It has not been tried. |
+
 **Tests.** `LaterWorkTest`, `DirectoryMemoryTest`, and the case on real processes.

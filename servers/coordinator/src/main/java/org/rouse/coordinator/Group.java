@@ -76,7 +76,7 @@ final class Group {
             DiskPast past,
             WorkReports work,
             Consumer<WorkMark> reporter,
-            BooleanSupplier isAtASite,
+            BooleanSupplier hasWitnesses,
             List<String> listed,
             ListedPlaces places,
             boolean listsTheFirst) {}
@@ -196,7 +196,7 @@ final class Group {
 
     /** Whether witnesses follow this member's log while it is the only voter. A move that has only begun changes nothing in that. */
     boolean hasWitnesses() {
-        return !name.equals(Directories.CATALOG) && node.isAtASite.getAsBoolean();
+        return !name.equals(Directories.CATALOG) && node.hasWitnesses.getAsBoolean();
     }
 
     LoneLog loneLog() {
@@ -346,7 +346,9 @@ final class Group {
         fresh.attach(opened);
         service = fresh;
         member = opened;
-        loneLog.opened(opened.status());
+        LoneLog life = loneLog;
+        // The member takes up the changes of voters in its log in a task of its own, which is queued by now.
+        loop.execute(() -> life.opened(opened.status(), opened.members()));
     }
 
     /** Passes everything on, and notices when the leadership begins and ends. */

@@ -8,7 +8,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.rouse.coordinator.catalog.Directories;
+import org.rouse.coordinator.catalog.Places;
 import org.rouse.coordinator.peers.PeerSurvey;
+import org.rouse.coordinator.proto.Directory;
 import org.rouse.coordinator.proto.Heartbeat;
 import org.rouse.coordinator.proto.KeptPast;
 import org.rouse.coordinator.proto.Leaderless;
@@ -131,10 +133,10 @@ record GroupOutlook(Group group, Group.Node node) implements HostKnowledge {
 
     /** The line may have been down for days, so a gateway may know more. */
     private boolean mayYetHearAGateway() {
-        return group.hasWitnesses()
+        Directory own = node.peers().census().own();
+        return !Places.of(own, node.transport().self()).site().isEmpty()
                 && !node.peers().hasListenedFor(TRYING_THE_LINE_US)
-                && node.testimony()
-                        .awaitsAGatewayOf(group.name(), node.peers().census().own());
+                && node.testimony().awaitsAGatewayOf(group.name(), own);
     }
 
     private String againstHoldingAlone(boolean vouchedFor) {

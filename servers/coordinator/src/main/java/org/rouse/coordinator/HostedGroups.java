@@ -21,7 +21,6 @@ import org.rouse.coordinator.catalog.Certificates;
 import org.rouse.coordinator.catalog.ClusterVersions;
 import org.rouse.coordinator.catalog.Directories;
 import org.rouse.coordinator.catalog.KeptSites;
-import org.rouse.coordinator.catalog.Places;
 import org.rouse.coordinator.catalog.RevocationBackup;
 import org.rouse.coordinator.catalog.Tokens;
 import org.rouse.coordinator.peers.DiskPast;
@@ -98,7 +97,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
     private volatile long tokensVersion;
     private volatile SiteMap siteMap = SiteMap.FLAT;
     private volatile boolean stopping;
-    private volatile boolean isAtASite;
+    private volatile boolean hasWitnesses;
 
     HostedGroups(Directory founding, NodeSettings settings, NodeResources resources, NodeListener listener) {
         release = settings.release();
@@ -137,7 +136,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
                 past,
                 work,
                 this::report,
-                () -> isAtASite,
+                () -> hasWitnesses,
                 founding.getCoordinatorsList().stream().map(Seat::getNode).toList(),
                 places,
                 settings.listsTheFirst());
@@ -163,7 +162,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
             first = Objects.requireNonNullElse(file.load(), founding);
             mark.load();
             work.load();
-            shared.past().load(isAtASite(first) ? buildingsHeld(first) : List.of());
+            shared.past().load(hasWitnesses(first) ? buildingsHeld(first) : List.of());
         } catch (Disk.WriteException e) {
             listener.fatal(DirectoryFile.cannotWrite(e));
             return;
@@ -186,8 +185,9 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
         }
     }
 
-    private boolean isAtASite(Directory known) {
-        return !Places.of(known, self()).site().isEmpty();
+    /** The other coordinators are its witnesses, and at a site its gateways too. */
+    private static boolean hasWitnesses(Directory known) {
+        return known.getCoordinatorsCount() > 1;
     }
 
     private List<String> buildingsHeld(Directory known) {
@@ -343,7 +343,7 @@ final class HostedGroups implements NodeHeartbeats.Node, CatalogHost {
         }
         transport.belongTo(newer);
         reach.follow(newer);
-        isAtASite = isAtASite(newer);
+        hasWitnesses = hasWitnesses(newer);
         siteMap = newer.getSiteVersion() == directory.getSiteVersion() ? siteMap : KeptSites.of(newer);
         coordinators = newer.getCoordinatorsList().stream().map(Seat::getNode).collect(Collectors.toSet());
         Map<String, StoredToken> tokens = new HashMap<>();

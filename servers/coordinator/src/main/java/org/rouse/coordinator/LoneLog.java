@@ -14,7 +14,7 @@ import org.rouse.platform.Loop;
 import org.rouse.replication.MemberStatus;
 
 /**
- * One life of a member, as its {@link DiskPast} and its witnesses are told of it while it is a building's only voter at a site. That goes by
+ * One life of a member, as its {@link DiskPast} and its witnesses are told of it while it is a building's only voter. That goes by
  * its log, so it holds during a move too, until another member votes. It runs on the group's loop.
  */
 final class LoneLog {
@@ -38,9 +38,8 @@ final class LoneLog {
         this.node = node;
     }
 
-    void opened(MemberStatus log) {
-        isAlone = log.lastIndex() > 0
-                && log.members().equals(List.of(node.transport().self()));
+    void opened(MemberStatus log, List<String> voters) {
+        isAlone = log.lastIndex() > 0 && voters.equals(List.of(node.transport().self()));
         node.past().opened(building, life, isAlone ? place(log.lastTerm(), log.lastIndex()) : null);
     }
 

@@ -140,6 +140,33 @@ class LaterWorkTest {
         assertThat(clinic.notes()).hasSize(3);
     }
 
+    @Test
+    void aBuildingThatHasMovedToTheSiteHasItsWitnesses() {
+        clinic.moveTo(",");
+        clinic.moveTo("north,1");
+        startOn(diskBeforeACommit());
+
+        assertThat(refusal()).contains("has seen commits");
+    }
+
+    @Test
+    void theOtherCoordinatorsSpeakAgainstTheOnlyReplicaOfABuildingInTheDataCentres() {
+        clinic.moveTo(",1");
+        int holder = clinic.holders().get(0);
+        SimulatedDisk earlier = clinic.cluster.disk(holder).copy();
+        operator.commit(holder, "b1", "later");
+        operator.waitS(1);
+        operator.kill(holder);
+        clinic.cluster.swapDisk(holder, earlier);
+        operator.start(holder);
+        operator.waitS(20);
+        assertThat(operator.put(holder, "b1", "refused").getUnavailable()).contains("has seen commits");
+
+        clinic.cluster.await(clinic.cluster.node(holder).vouchFor("b1", "ann"));
+        operator.resume(holder, "b1");
+        operator.commit(holder, "b1", "vouched");
+    }
+
     /** The node is killed soon after its answer, and before the next heartbeat is due. */
     private SimulatedDisk diskBeforeACommit() {
         SimulatedDisk earlier = clinic.cluster.disk(4).copy();

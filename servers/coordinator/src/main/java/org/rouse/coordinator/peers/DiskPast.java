@@ -18,7 +18,7 @@ import org.rouse.platform.Loop;
 import org.rouse.replication.disk.Disk;
 
 /**
- * What a site's disk has done alone, and what witnesses have said against it. It is kept on that disk. Any thread may call it.
+ * What a coordinator's disk has done alone, and what witnesses have said against it. It is kept on that disk. Any thread may call it.
  *
  * <pre>
  * sound --a witness shows that any building's log is old--> accused --the building begins a new epoch--> sound
