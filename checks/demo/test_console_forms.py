@@ -124,6 +124,32 @@ class FormsTest(FormCase):
         self.assertRegex(self.confirm(), "committed")
         self.assertEqual(self.rouse("latches")["latches"], [])
 
+        third = stop()
+        self.open_form("latches", third, "Reset h/fan")
+        self.meanwhile(f'resets {third}\nput h/fan ("speed", 90)')
+        self.assert_stopped("latch has gone", "30", TAB)
+        self.assertEqual(self.tuples("h/fan"), [["speed", 90]])
+        self.assert_a_service_form_acts_only_on_what_it_showed()
+
+    def assert_a_service_form_acts_only_on_what_it_showed(self):
+        def take_out(why):
+            self.rouse("out-of-service", "h/fan", "--for", "7d", "--why", why)
+        self.open_form("devices", "h/fan", "Take out h/fan")
+        take_out("a belt")
+        self.assertRegex(self.confirm(TAB, TAB), "(?s)refused.*has changed since it was shown.*a belt")
+
+        self.open_form("devices", "a belt", "Put back h/fan")
+        take_out("the bearings")
+        self.assertRegex(self.confirm(), "(?s)refused.*has changed since it was shown.*the bearings")
+        self.assertIn("the bearings", self.fan()["out_of_service"])
+
+        self.open_form("devices", "the bearings", "Put back h/fan")
+        self.browser.keys("a reason", ENTER)
+        until("its return", lambda: not self.fan()["out_of_service"])
+
+    def fan(self):
+        return self.browser.evaluate("import('./api.js').then(api => api.get('devices')).then(({rows}) => rows[0])")
+
     def answer_the_prompt(self, commit):
         self.browser.enter(".outcome:first-child button[data-offer]")
         self.browser.await_text("dialog", f"(?s)Reset the latch on h/fan.*{commit}.*only if its cause is gone")

@@ -195,7 +195,7 @@ final class ExplanationRoutes {
 
     void outOfService(Call call, TokenGrant token) {
         call.readBody(ApiLimits.BODY_BYTES, body -> {
-            RequestFields fields = call.order(body, List.of("device", "for_ms", "leave_out"));
+            RequestFields fields = call.order(body, List.of("device", "for_ms", "leave_out", "shown"));
             String device = fields.text("device");
             long forMs = fields.number("for_ms", 0, Long.MAX_VALUE);
             if (forMs > LONGEST_OUT_OF_SERVICE.toMillis()) {
@@ -205,9 +205,12 @@ final class ExplanationRoutes {
             if (coordinator.clusterVersion() < AbleLines.CLUSTER_VERSION) {
                 throw Rejection.invalid(AbleLines.NOT_YET_OUT_OF_SERVICE);
             }
+            ServiceOrder.Builder order = ServiceOrder.newBuilder();
+            if (fields.has("shown")) {
+                order.setShown(fields.text("shown"));
+            }
             ShardRequest request = ShardRequest.newBuilder()
-                    .setService(ServiceOrder.newBuilder()
-                            .setDevice(device)
+                    .setService(order.setDevice(device)
                             .setForMs(forMs)
                             .setLeaveOut(fields.truth("leave_out"))
                             .setMayDisarm(token.scope(TokenGrant.Role.ADMIN).covers(device)

@@ -146,7 +146,7 @@ final class TransactionRoutes {
         TokenGrant token = call.token();
         nameOwner(token, parsed, submit);
         if (fields.has("shown") || fields.has("shown_exceptions")) {
-            submit.setShown(shown(fields, submit.getSetting(), parsed));
+            submit.setShown(shown(fields, submit, parsed));
         }
         String building = Names.home(parsed);
         if (building == null) {
@@ -194,14 +194,15 @@ final class TransactionRoutes {
     }
 
     /** A text, since a generated client sends an empty list for one that it was not given. */
-    private static Shown shown(RequestFields fields, String setting, List<Line> lines) {
+    private static Shown shown(RequestFields fields, Submit.Builder submit, List<Line> lines) {
         boolean namesAnOutput = lines.size() == 1
                 && lines.get(0) instanceof Line.Put put
-                && put.claims()
+                && (put.claims() || !RuleText.resets(submit.getLines()).isEmpty())
                 && !Glob.isGlob(put.bag())
                 && put.fields().get(0) instanceof Expression.Literal;
-        if (setting.isEmpty() && !namesAnOutput) {
-            throw Rejection.invalid("shown goes with one hold or release line, which names its device and point");
+        if (submit.getSetting().isEmpty() && !namesAnOutput) {
+            throw Rejection.invalid(
+                    "shown goes with one hold or release line, or one put after resets, which names its device and point");
         }
         Shown.Builder shown = stamps(fields, "shown");
         if (fields.has("shown_exceptions")) {

@@ -480,6 +480,7 @@ paths:
                 device: {type: string}
                 for_ms: {type: integer, format: int64}
                 leave_out: {type: boolean, description: "Its commands count as ending in `if able`."}
+                shown: {type: string, description: "The device's stamp. The order is refused if that is no longer so."}
                 why: {type: string, description: Needed with for_ms.}
       responses:
         "200":
@@ -899,6 +900,7 @@ components:
         slower_percent: {type: integer, format: int64, description: How much longer collisions or slow wake calls make the votes of many devices take.}
         radio_version: {type: integer, format: int64, description: The version of the radio protocol in which it was last heard. Zero until it has been.}
         out_of_service: {type: string, nullable: true, description: "If an operator has taken it out of service: who, and why."}
+        stamp: {type: string, nullable: true, description: "For the shown of an order to take it out of service or put it back."}
         out_of_service_until_us: {$ref: "#/components/schemas/TimeUs"}
         never_joined: {type: boolean, description: No unit has been this device yet.}
         unobserved: {type: array, description: The points whose values are only the last that were known or commanded., items: {type: string}}
@@ -1256,7 +1258,7 @@ components:
       properties:
         key: {type: string, minLength: 1, maxLength: 200}
         lines: {type: string, example: "get b01/census (\"count\", ?n)\nput b01/census (\"count\", ?n + 1)"}
-        shown: {type: string, description: "With one hold or release line: the stamps of the holds that it bears on, parted by spaces. It commits only while those are so."}
+        shown: {type: string, description: "With one hold or release line: the stamps of the holds that it bears on, parted by spaces. It commits only while those are so. With resets and one put, an empty text: it commits only while such a latch stands."}
         deadline_ms: {type: integer, minimum: 1, maximum: 25000, default: 5000}
         priority: {type: string, enum: [safety, manual, normal, comfort], default: normal}
         why: {type: string, maxLength: 1000, description: "A reason, for the audit."}

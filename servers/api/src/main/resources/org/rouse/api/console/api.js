@@ -7,6 +7,7 @@ const VALUES = new Set(['value', 'base', 'standing', 'declared', 'min', 'mean', 
 export const HOME = '..';
 let inUse = HOME;
 let release = null;
+let clusterVersion = 0;
 
 export class Unanswered extends Error {
   message = 'This coordinator does not answer, so what you see is old.';
@@ -32,9 +33,13 @@ export function useServer(url, status) {
 }
 
 /** Takes the status of the coordinator in use. */
-export function noteRelease({node, coordinators}) {
+export function noteRelease({node, coordinators, cluster_version: version}) {
+  clusterVersion = version;
   release = coordinators.find(({name}) => name === node)?.release;
 }
+
+/** With this `shown`, a reset is refused once its latch has gone. Before cluster version 7, a coordinator may not take it. */
+export const latchShown = () => clusterVersion >= 7 ? '' : undefined;
 
 export function signIn(token) {
   if (!/^[!-~]{1,4000}$/.test(token)) {

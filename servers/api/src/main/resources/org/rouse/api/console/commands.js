@@ -1,6 +1,6 @@
 // The forms that override and release an output, that take a device out of service, and that change a setpoint or a schedule.
 
-import {post} from './api.js';
+import {latchShown, post} from './api.js';
 import {ask, REASON} from './dialog.js';
 import {literal, plain, tuple} from './format.js';
 import {order, transact} from './outcomes.js';
@@ -22,6 +22,8 @@ function number(text, {min, max}) {
   }
   return {digits};
 }
+
+const trimmed = ({digits}) => digits.includes('.') ? digits.replace(/\.?0*$/, '') : digits;
 
 export const range = ({min, max, unit}) =>
   [min && `from ${min.digits}`, max && `${min ? 'to' : 'up to'} ${max.digits}`, unit].filter(Boolean).join(' ');
@@ -70,7 +72,7 @@ export function resetButton({device, point, value, txn, rule, owed}) {
   const field = valueField(type, {value: null});
   const read = text => {
     const given = (field.read ?? String)(text);
-    if (literal(given) === literal(value)) {
+    if (type === 'number' ? trimmed(given) === trimmed(value) : given === value) {
       throw new Error('a reset gives the output another value.');
     }
     return given;
@@ -82,15 +84,16 @@ export function resetButton({device, point, value, txn, rule, owed}) {
     fields: [{...field, value: type === 'boolean' ? String(!value) : '', read}, REASON],
     verb: 'Reset',
     submit: ({value: given, why}, reopen) => transact(`Reset ${name} to ${literal(given)}`, 'transactions',
-      {lines: `resets ${txn}\nput ${device} ${tuple([point, given])}`, priority: 'manual', why}, reopen),
+      {lines: `resets ${txn}\nput ${device} ${tuple([point, given])}`, priority: 'manual', why, shown: latchShown()}, reopen),
   }));
 }
 
 const SERVICE_HOURS = [['1', '1 hour'], ['8', '8 hours'], ['24', '24 hours'], ['168', '7 days'], ['720', '30 days']];
 
 /** A device that the site's files mark out of service has no button. */
-export function serviceButton({name, health, holds, out_of_service: mark}) {
-  const send = (title, body, reopen) => order({title, reopen}, (isWanted, key) => post('devices/out-of-service', {device: name, ...body}, key));
+export function serviceButton({name, health, holds, out_of_service: mark, stamp}) {
+  const send = (title, body, reopen) => order({title, reopen},
+    (isWanted, key) => post('devices/out-of-service', {device: name, shown: stamps([{stamp}]), ...body}, key));
   const held = holds.map(hold => `${tuple([hold.point, hold.value])} by ${hold.owner ?? 'no owner'} (${hold.priority})`);
   return mayOperate(name) && (mark ? button('Put back', name, () => ask({
     title: `Put ${name} back in service`,

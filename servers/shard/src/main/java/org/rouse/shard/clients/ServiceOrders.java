@@ -18,12 +18,14 @@ import org.rouse.rules.AbleLines;
 import org.rouse.rules.Durations;
 import org.rouse.rules.Names;
 import org.rouse.shard.inspect.HoldRows;
+import org.rouse.shard.inspect.Stamps;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.SafetyNeeds;
+import org.rouse.shard.state.ServiceMarks;
 
 /** Takes devices out of service for operators, and puts them back on their word or when the time is up. Each change goes into the audit. */
 public final class ServiceOrders {
@@ -77,8 +79,13 @@ public final class ServiceOrders {
         if (context.clusterVersion() < AbleLines.CLUSTER_VERSION) {
             return AbleLines.NOT_YET_OUT_OF_SERVICE;
         }
+        ServiceMark mark = context.state().serviceMarks().of(device.getName());
+        if (order.hasShown()
+                && !order.getShown().equals(Stamps.ofService(mark, HoldRows.of(context, device.getName())))) {
+            return Stamps.CHANGED + (mark == null ? "it is in service" : ServiceMarks.words(mark));
+        }
         if (order.getForMs() == 0) {
-            return device.getOutOfService() && context.state().serviceMarks().of(device.getName()) == null
+            return device.getOutOfService() && mark == null
                     ? "devices.csv marks " + device.getName() + " out of service; clear that cell, and apply the site"
                     : null;
         }

@@ -168,6 +168,7 @@ public final class Inspector {
         List<HoldRow> holds = HoldRows.of(context, name);
         ServiceMark mark = context.state().serviceMarks().of(name);
         return DeviceRow.newBuilder()
+                .setStamp(Stamps.ofService(mark, holds))
                 .setOutOfService(mark == null ? "" : ServiceMarks.words(mark))
                 .setOutOfServiceUntilUs(mark == null ? 0 : context.wallUs(mark.getUntilSteadyUs()))
                 .setName(name)
