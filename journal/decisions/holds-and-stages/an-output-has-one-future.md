@@ -36,6 +36,9 @@ They were weighed by reading the code, unless a result is given.
 | | **One list for each commit** | It is made only when something is left out, or may be in another building. |
 | How is a device asked again? | Wait for its gateway's next word of silence | That comes after one try, which mostly fails on a bad path, or after a pause of 90 s. |
 | | **A `safety` probe, and the time that a search takes anyway** | 4 s, or four wake periods more without a wake-up receiver. |
+| An earlier stage's building does not answer | Count its device as absent after a time | A failover or a short cut would then undo the order, and no time is the right one. |
+| | Wait, always | A site whose line is down could not catch up, though the far valve had opened days before. |
+| | **Wait, but log beforehand what stands** | The other building is asked each 5 s while the later device is absent. Only a stage that may still be owed makes it wait. |
 | A stale welcome | Make a new join once the device has caught up | If the request was a late frame, a joined device would have a part that it never locked. |
 | | **Void the welcome first, by an incarnation that nobody can accept** | The device is then blank by the log, whatever was in flight. |
 
@@ -49,12 +52,13 @@ They were weighed by reading the code, unless a result is given.
   Seed 354 of `soak --plant` then failed a check that demanded the old behaviour.
 - A stage is left out in its turn, but keeps its commit's place in the device's list. So left-out parts go by their time, and a restore keeps that.
 - The first design let only the step that moves wait for earlier stages. A put beneath a hold would then go early, and lose its order. The whole output waits.
+- The release of a hold that a reset `safety` put has ended is no left-out op, but an interlock can stop it too. At first that kept a blank device from joining for good.
 - An ordinary later stage has the same race, if the earlier device returns just before its turn. It now waits too, within its building.
 
 ## Costs
 
 - A later stage's device waits up to 4 s longer at its return while an earlier one is still absent, or 24 s for one that wakes each 5 s.
-- It waits for as long as the earlier one's building has no leader, or an interlock stops the earlier one's move.
+- While the earlier stage may still be owed, it waits for as long as that building cannot be asked, or an interlock stops that move.
 - A blank radio device that is owed anything does not join while it is out of service, so its sensors are not heard either.
 - A command that would move an output elsewhere waits for as long as an interlock stops the catch-up.
 

@@ -200,7 +200,7 @@ final class Driver {
 
     private Optional<String> fault() {
         return ownFault().or(() -> Optional.of(
-                        "an interlock or a late release keeps it from being written its commands again")
+                        "an interlock or a left-out command keeps it from being written its commands again")
                 .filter(why -> lease.isWithheldForLong() && outputs.override().isEmpty()));
     }
 

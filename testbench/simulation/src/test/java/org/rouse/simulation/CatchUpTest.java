@@ -113,7 +113,8 @@ class CatchUpTest {
         commit(SAFETY, verb + " b1/fan (\"speed\", 0) if able");
         site.wipe(FAN);
 
-        assertThat(movesOnItsReturn()).contains(speed(0)).doesNotContain(speed(80));
+        assertThat(movesOnItsReturn()).doesNotContain(speed(80));
+        assertThat(speedInItsSnapshot()).isEqualTo(speed(0));
     }
 
     @Test
@@ -169,6 +170,22 @@ class CatchUpTest {
     }
 
     @Test
+    void aWipedDeviceJoinsIfAnInterlockNeedsAHoldThatASafetyPutHasEnded() {
+        site.apply(POINTS, IfAbleTest.INTERLOCK, Map.of());
+        site.commit("hold b1/fan (\"speed\", 80); then; put b1/damper (\"open\", 100)");
+        leave();
+        Decision stop = commit(SAFETY, "put b1/fan (\"speed\", 0) if able");
+        site.commit("resets " + Protos.text(stop.getTxn()) + "\nput b1/fan (\"speed\", 10) if able");
+        long joins = site.lines(DeviceLine.Event.RESTORE).count();
+        site.wipe(FAN);
+
+        movesOnItsReturn();
+
+        assertThat(site.lines(DeviceLine.Event.RESTORE).count()).isEqualTo(joins + 1);
+        assertThat(speedInItsSnapshot()).isEqualTo(speed(80));
+    }
+
+    @Test
     void aWelcomeThatWasLostDoesNotBringBackAHoldThatIsReleasedMeanwhile() {
         site.commit("hold b1/fan (\"speed\", 80)");
         loseItsWelcome();
@@ -178,7 +195,8 @@ class CatchUpTest {
                 .isEqualTo(Reason.UNREACHABLE);
         site.commit("release b1/fan (\"speed\") if able");
 
-        assertThat(movesOnItsReturn()).contains(speed(0)).doesNotContain(speed(80));
+        assertThat(movesOnItsReturn()).doesNotContain(speed(80));
+        assertThat(speedInItsSnapshot()).isEqualTo(speed(0));
         site.commit("put b1/fan (\"speed\", 5)");
     }
 
@@ -222,6 +240,16 @@ class CatchUpTest {
         } catch (InvalidProtocolBufferException malformed) {
             throw new AssertionError(malformed);
         }
+    }
+
+    /** A snapshot has the base value first, and then the holds, oldest first. */
+    private String speedInItsSnapshot() {
+        return site.lines(DeviceLine.Event.RESTORE)
+                .filter(line -> line.device().equals(FAN))
+                .flatMap(line -> line.held().stream().map(entry -> entry.tuple().toString()))
+                .filter(tuple -> tuple.contains("speed"))
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
     }
 
     private void keepAHoldBack() {

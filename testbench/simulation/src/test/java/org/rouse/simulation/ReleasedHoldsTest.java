@@ -235,6 +235,8 @@ class ReleasedHoldsTest {
         kill(site, DAMPER);
         twins.command(random.nextInt(8) + 1);
         List<String> ended = twins.endedHolds();
+        String before = twins.position(DAMPER);
+        int moves = site.moves(DAMPER).size();
 
         if (random.nextBoolean()) {
             assertThat(valuesAfterAWipe(site, DAMPER)).as(twins.toString()).noneMatch(ended::contains);
@@ -242,6 +244,12 @@ class ReleasedHoldsTest {
             revive(site, DAMPER);
         }
 
+        assertThat(site.moves(DAMPER).stream()
+                        .skip(moves)
+                        .map(move -> move.replaceAll("\\D", ""))
+                        .dropWhile(before::equals))
+                .as(twins.toString())
+                .isSubsetOf(twins.topValues());
         assertThat(holders(site, DAMPER)).as(twins.toString()).isEqualTo(holders(site, "b1/fan"));
         assertThat(twins.position(DAMPER)).as(twins.toString()).isEqualTo(twins.position("b1/fan"));
         assertThat(site.alarms("b1", "left-out")).isEmpty();
@@ -296,6 +304,18 @@ class ReleasedHoldsTest {
                     .filter(value -> !held.containsValue(value))
                     .map(ReleasedHoldsTest::open)
                     .toList();
+        }
+
+        /** The fan's, and those of the other holds of its priority, which show for a moment. */
+        List<String> topValues() {
+            String top = position("b1/fan");
+            List<String> values = new ArrayList<>(List.of(top));
+            held.forEach((place, value) -> held.forEach((other, its) -> {
+                if (value.toString().equals(top) && other.regionMatches(0, place, 0, place.indexOf("client"))) {
+                    values.add(its.toString());
+                }
+            }));
+            return values;
         }
 
         /** By its last move or snapshot. */

@@ -17,6 +17,7 @@ import org.rouse.messages.proto.Alarm;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
+import org.rouse.shard.cells.Cells;
 
 /** Left-out commands of several stages are delivered in the order of {@code then}. */
 class ReturnOrderTest {
@@ -55,6 +56,53 @@ class ReturnOrderTest {
         shop.pass(30);
 
         assertThat(shop.moves()).containsExactly("b1/fan 80", "b2/valve 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFanWaitsForABuildingThatItCannotAskOnlyIfTheValveMayStillBeOwed(boolean isOwed, @TempDir Path folder)
+            throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.campus.fault(Target.DEVICE, "b1/fan", Action.FAULT, true);
+        shop.campus.fault(Target.DEVICE, "b2/valve", Action.FAULT, isOwed);
+        shop.pass(5);
+        shop.commit(VALVE_THEN_FAN);
+        shop.pass(20);
+        shop.campus.network().meddle((from, mailbox) -> mailbox.startsWith("shard/") ? List.of() : List.of(0L));
+        shop.restartLeaderOf("b1");
+
+        shop.campus.fault(Target.DEVICE, "b1/fan", Action.FAULT, false);
+        shop.pass(30);
+        assertThat(shop.moves().contains("b1/fan 80")).isEqualTo(!isOwed);
+
+        shop.campus.network().meddle((from, mailbox) -> List.of(0L));
+        shop.pass(30);
+        assertThat(shop.moves()).containsOnlyOnce("b1/fan 80");
+    }
+
+    @Test
+    void anOrdinaryStageWaitsForAnEarlierOneWhoseDeviceHasJustReturned() {
+        EditedCampus site = new EditedCampus(IfAbleTest.POINTS, "");
+        site.device("b1/damper", Action.FAULT, true);
+        site.pass(5);
+        site.commitBehindTheBackOf(
+                "b1/door",
+                Action.JAM,
+                "b1/lamp",
+                "k",
+                "put b1/damper (\"open\", 1) if able; put b1/door (\"pulse\", 0); put b1/lamp (\"on\", 1); then; put b1/notes (1)");
+        site.campus
+                .network()
+                .tap((from, to, mailbox, message) -> List.of(mailbox.equals(Cells.GATEWAY_MAILBOX) ? 400_000L : 0L));
+
+        site.device("b1/door", Action.JAM, false);
+        site.device("b1/damper", Action.FAULT, false);
+        for (int step = 0; step < 2_000 && site.tuples("b1/notes").isEmpty(); step++) {
+            site.passMs(20);
+        }
+
+        assertThat(site.moves("b1/damper")).hasSize(1);
+        assertThat(site.tuples("b1/notes")).hasSize(1);
     }
 
     @Test

@@ -243,6 +243,22 @@ class WiredInterlockTest {
         assertThat(alarms()).isEmpty();
     }
 
+    @Test
+    void aPumpThatLeavesLocalControlIsNotStartedAgainstALeftOutStop() {
+        assertThat(put("b1/pump", 80)).isEqualTo(Outcome.COMMITTED);
+        pump.registers.putAll(Map.of(LOCAL, 1, COMMAND, 0));
+        site.pass(10);
+        site.submit("b1", Urgency.NORMAL, "put b1/pump (\"percent\", 5) if able");
+        site.pass(100);
+        List<Integer> written = new ArrayList<>();
+        pump.afterWrite = () -> written.add(pump.holding(1));
+
+        pump.registers.put(LOCAL, 0);
+        site.pass(10);
+
+        assertThat(written).containsOnly(5);
+    }
+
     private void takePumpOut(int seconds) {
         ServiceOrder.Builder order = ServiceOrder.newBuilder()
                 .setDevice("b1/pump")

@@ -12,10 +12,13 @@ import org.rouse.rules.Fitness;
 import org.rouse.shard.inspect.HoldRows;
 import org.rouse.shard.inspect.LatchRows;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.proto.EarlierOutput;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.HealthFacts;
 import org.rouse.shard.state.LeftOut;
+import org.rouse.shard.state.Lists;
+import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.ServiceMarks;
 import org.rouse.shard.state.ShardState;
 import org.rouse.tuples.Tuple;
@@ -67,8 +70,27 @@ final class DeviceStory {
         Fitness absence = LeftOut.absence(state, part.getBag());
         return Protos.text(part.getStage().getTxn()) + " went ahead without '" + LeftOut.words(part) + "', which "
                 + (absence == null
-                        ? "could not be delivered yet; the device's history says why"
+                        ? whyStillOwed(state, part)
                         : "is delivered when the device returns; its health is " + absence);
+    }
+
+    private static String whyStillOwed(ShardState state, StagedPart part) {
+        if (part.getOpsList().stream()
+                .allMatch(op -> Lists.any(
+                        state.device(part.getBag()).output(Ops.point(op)).holds(),
+                        hold -> LeftOut.liesBeneath(op, hold.getOp())))) {
+            return "follows when the newer hold of its priority ends";
+        }
+        return state.earlierStages().before(part.getStage()).stream()
+                .map(EarlierOutput::getDevice)
+                .filter(device -> !state.plan().owns(device)
+                        || (LeftOut.absence(state, device) == null
+                                && !device.equals(part.getBag())
+                                && LeftOut.isBehind(state, device)))
+                .findFirst()
+                .map(device ->
+                        "may be waiting for its earlier stage on " + device + "; if not, the device's history says why")
+                .orElse("could not be delivered yet; the device's history says why");
     }
 
     static String held(HoldRow hold, long nowUs) {

@@ -37,9 +37,9 @@ final class AwaitedOutputs {
         unmoved.clear();
     }
 
-    /** Null if the output stands at its committed value, or its device has been found absent since then. */
+    /** Null if the output stands at its committed value, or its device has been found absent since then. With no time, none is sought. */
     @Nullable
-    Found find(EarlierOutput earlier, String waiter, long sinceUs) {
+    Found find(EarlierOutput earlier, String waiter, @Nullable Long sinceUs) {
         String name = earlier.getDevice();
         DeviceSpec device = context.plan().devices().get(name);
         if (device == null) {
@@ -58,7 +58,7 @@ final class AwaitedOutputs {
                     ? null
                     : new Found(earlier, isStopped(name, behind));
         }
-        if ((behind.isEmpty() && !hasAPartToApply(name)) || isFoundAbsent(device, sinceUs)) {
+        if ((behind.isEmpty() && !hasAPartToApply(name)) || (sinceUs != null && isFoundAbsent(device, sinceUs))) {
             return null;
         }
         return new Found(

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Op;
@@ -19,6 +20,7 @@ import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.participant.WorkKind;
 import org.rouse.shard.proto.Decided;
 import org.rouse.shard.proto.Holding;
+import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.ActuatorHolds;
 import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.LeftOut;
@@ -83,6 +85,12 @@ public final class HoldEndings {
             }
         }
         endings.keySet().retainAll(due);
+        home.participant
+                .returning()
+                .noteUnreleased(endings.values().stream()
+                        .filter(Ending::isForbidden)
+                        .map(ending -> List.of(ending.hold.getBag(), ending.point))
+                        .collect(Collectors.toSet()));
     }
 
     /** The puts and holds that are owed come first, or the release would uncover a value that has been replaced. */
@@ -95,7 +103,8 @@ public final class HoldEndings {
     private final class Ending implements TransactionSpec.Owner {
         private final Op hold;
         private final String point;
-        private boolean running;
+        private @Nullable HomeTransaction attempt;
+        private boolean wasForbidden;
         private int failures;
         private long notBeforeUs = Long.MIN_VALUE;
         private long sampleAtLastTry;
@@ -108,14 +117,13 @@ public final class HoldEndings {
 
         /** News from the device, such as a boot, a request to join or the end of an override, cuts the pause short. */
         void tryIfDue(DeviceState device) {
-            if (running
+            if ((attempt != null && !attempt.hasEnded())
                     || context.quarantine().holds(culprit())
                     || (context.steadyUs() < notBeforeUs
                             && device.loggedSample() == sampleAtLastTry
                             && (wasAskedToJoin || !home.participant.asksToJoin(hold.getBag())))) {
                 return;
             }
-            running = true;
             sampleAtLastTry = device.loggedSample();
             wasAskedToJoin = home.participant.asksToJoin(hold.getBag());
             List<Expression> fields = List.of(new Expression.Literal(Value.of(point)));
@@ -123,7 +131,7 @@ public final class HoldEndings {
             Decided cause = Decided.newBuilder()
                     .setDecision(Decision.newBuilder().setRule(Owners.TIME_IS_UP))
                     .build();
-            home.begin(
+            attempt = home.begin(
                     new TransactionSpec(
                             new Program(List.of(), List.of(release)),
                             Map.of(),
@@ -133,6 +141,14 @@ public final class HoldEndings {
                             cause,
                             this),
                     null);
+        }
+
+        /** Whether an interlock was the last thing to stop the release of a hold that has been ended. */
+        boolean isForbidden() {
+            Progress hindrance = attempt == null ? null : attempt.hindrance();
+            wasForbidden =
+                    hindrance == null ? wasForbidden : !hindrance.getInterlock().isEmpty();
+            return wasForbidden && hold.getToBeReleased();
         }
 
         @Override
@@ -155,7 +171,6 @@ public final class HoldEndings {
 
         @Override
         public void ended(HomeTransaction transaction, @Nullable Decision decision) {
-            running = false;
             int doublings = transaction.onlyWaited() ? 0 : Math.min(failures++, MOST_DOUBLINGS);
             notBeforeUs = context.steadyUs() + (LOOK_EVERY_US << doublings);
         }

@@ -31,6 +31,8 @@ public final class LateCommands {
     private final ReturnOrder order;
     private final Map<List<?>, LateDelivery> deliveries = new LinkedHashMap<>();
     private long nextLookUs;
+    /** One more look forgets what the last one found. */
+    private boolean wasOwed;
 
     public LateCommands(LeaderContext context, Home home) {
         this.context = context;
@@ -44,8 +46,9 @@ public final class LateCommands {
 
     public void tick() {
         boolean isOwed = !context.state().staged().leftOutDevices().isEmpty();
-        if ((isOwed || !deliveries.isEmpty()) && context.steadyUs() >= nextLookUs && context.halted() == null) {
+        if ((isOwed || wasOwed) && context.steadyUs() >= nextLookUs && context.halted() == null) {
             nextLookUs = context.steadyUs() + LOOK_EVERY_US;
+            wasOwed = isOwed;
             look();
         }
         if (isOwed) {
@@ -77,9 +80,10 @@ public final class LateCommands {
                 .collect(Collectors.toSet());
         Set<List<String>> stopped = new HashSet<>();
         back.forEach((device, outputs) -> outputs.forEach((point, catchUp) -> {
-            List<CatchUp.Step> next = next(device, point, catchUp);
             if (order.waitsInVain(device, point)
-                    || (!next.isEmpty() && next.stream().allMatch(this::isStopped) && !mayBeFreed(device, moving))) {
+                    || (mayMove(device, point, catchUp)
+                            && catchUp.isStopped(this::isStopped)
+                            && !mayBeFreed(device, moving))) {
                 stopped.add(List.of(device, point));
             }
         }));
@@ -142,7 +146,11 @@ public final class LateCommands {
     }
 
     private List<CatchUp.Step> next(String device, String point, CatchUp catchUp) {
-        return catchUp.isThere() || order.allows(device, point, catchUp) ? catchUp.next(this::isStopped) : List.of();
+        return mayMove(device, point, catchUp) ? catchUp.next(this::isStopped) : List.of();
+    }
+
+    private boolean mayMove(String device, String point, CatchUp catchUp) {
+        return catchUp.isThere() || order.allows(device, point, catchUp);
     }
 
     private Map<String, CatchUp> catchUps(String device) {

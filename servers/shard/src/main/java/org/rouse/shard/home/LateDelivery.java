@@ -77,7 +77,7 @@ final class LateDelivery implements TransactionSpec.Owner {
 
     /** The end of a fault cuts a pause short, and so does a command or a join that waits. */
     void begin() {
-        boolean isAbsent = LeftOut.absence(context.state(), device()) != null && !home.participant.asksToJoin(device());
+        boolean isAbsent = isAbsent();
         boolean isAwaited =
                 !isAbsent && !wasStopped && home.participant.returning().isAwaited(device(), endedUs);
         long waitUs = isAwaited ? Math.min(pauseUs, AWAITED_PAUSE_US) : pauseUs;
@@ -100,6 +100,10 @@ final class LateDelivery implements TransactionSpec.Owner {
                         this),
                 null);
         attempt = begun.hasEnded() ? null : begun;
+    }
+
+    private boolean isAbsent() {
+        return LeftOut.absence(context.state(), device()) != null && !home.participant.asksToJoin(device());
     }
 
     @Override
@@ -135,7 +139,7 @@ final class LateDelivery implements TransactionSpec.Owner {
                 && !transaction.reachedDevices()
                 && !transaction.wasCancelled()
                 && (decision.getReason() == Reason.NOK || decision.getReason() == Reason.INVALID)
-                && (!wasAbsent || !decision.getInterlock().isEmpty());
+                && (!(wasAbsent || isAbsent()) || !decision.getInterlock().isEmpty());
         wasStopped = isRefused;
         boolean failed = !transaction.onlyWaited() && !transaction.wasCancelled();
         pauseUs = failed ? FIRST_PAUSE_US << Math.min(failures++, MOST_DOUBLINGS) : 0;

@@ -40,6 +40,7 @@ public final class ReturnOrder {
     private final LeaderContext context;
     private final Home home;
     private final AwaitedOutputs awaited;
+    private final StagesAbroad stagesAbroad;
     private final Map<String, Inquiry> inquiries = new HashMap<>();
     /** The inquiries of other buildings, by building and id. */
     private final Map<List<?>, Asked> asked = new HashMap<>();
@@ -60,10 +61,12 @@ public final class ReturnOrder {
         context = home.context;
         this.home = home;
         awaited = new AwaitedOutputs(home, hasRefused);
+        stagesAbroad = new StagesAbroad(home);
     }
 
     /** Takes the catch-ups of the devices that are back, by device and point. */
     void review(Map<String, Map<String, CatchUp>> back) {
+        stagesAbroad.askIfDue();
         inquiries.keySet().retainAll(back.keySet());
         awaited.forget();
         waits = new OrderWaits();
@@ -137,7 +140,8 @@ public final class ReturnOrder {
         awaited.forget();
         OrderAnswer.Builder answer = OrderAnswer.newBuilder().setQuestion(question);
         for (EarlierOutput earlier : question.getOutputsList()) {
-            AwaitedOutputs.Found found = awaited.find(awaited.underItsPresentName(earlier), "", sinceUs);
+            AwaitedOutputs.Found found =
+                    awaited.find(awaited.underItsPresentName(earlier), "", question.getIsRoutine() ? null : sinceUs);
             if (found != null) {
                 answer.addAwaited(OrderAnswer.Awaited.newBuilder()
                         .setAsked(earlier)
@@ -154,6 +158,7 @@ public final class ReturnOrder {
     }
 
     public void answered(String building, OrderAnswer answer) {
+        stagesAbroad.answered(building, answer);
         for (Inquiry inquiry : inquiries.values()) {
             if (inquiry.id == answer.getQuestion().getInquiry()) {
                 inquiry.answers.put(

@@ -86,6 +86,14 @@ public final class CatchUp {
         return next;
     }
 
+    /** Whether no step can go, and none is about to follow the release of a hold that has ended. */
+    public boolean isStopped(Predicate<Step> isStopped) {
+        List<Step> next = next(isStopped);
+        return next.isEmpty()
+                ? !Lists.any(given.holds(), Op::getToBeReleased)
+                : next.stream().allMatch(isStopped);
+    }
+
     /** The parts that make the move: the one with the committed value, and those that end what hides it. */
     public List<StagedPart> movers() {
         List<Op> keepers = committed.keepers();

@@ -251,8 +251,7 @@ public final class Devices implements Cells.Listener {
         } else if (claims.parts(device.getName()).isEmpty()
                 && (state.fits() || state.pendingCount() == 0)
                 && mayJoin(device)) {
-            // A welcome that has become stale may still arrive. Another incarnation, which no device can accept, makes
-            // it void.
+            // A stale welcome may still arrive. An incarnation that no device can accept makes it void.
             admit(device, state, isRepeated ? ~nonce : nonce, isMarked);
         }
     }

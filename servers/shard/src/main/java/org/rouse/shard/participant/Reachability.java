@@ -151,7 +151,9 @@ final class Reachability {
         if (seemsAbsent && context.steadyUs() - sinceUs >= longEnoughUs) {
             return true;
         }
-        if (seemsAbsent || LeftOut.absence(context.state(), name) != null) {
+        if (seemsAbsent
+                || LeftOut.absence(context.state(), name) != null
+                || context.state().device(name).pendingCount() > 0) {
             probed.computeIfPresent(name, (same, lastUs) -> lastUs < sinceUs ? null : lastUs);
             probe(device, Urgency.SAFETY);
         }

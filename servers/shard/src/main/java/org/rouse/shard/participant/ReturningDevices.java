@@ -27,6 +27,7 @@ public final class ReturningDevices {
     private final LeaderContext context;
     private final Map<String, Long> awaitedUs = new HashMap<>();
     private Set<List<String>> stopped = Set.of();
+    private Set<List<String>> unreleased = Set.of();
 
     ReturningDevices(LeaderContext context) {
         this.context = context;
@@ -36,6 +37,11 @@ public final class ReturningDevices {
     public void noteStopped(Set<List<String>> outputs) {
         stopped = outputs;
         awaitedUs.keySet().retainAll(context.state().staged().leftOutDevices());
+    }
+
+    /** The same for the outputs whose ended hold an interlock keeps from being released. */
+    public void noteUnreleased(Set<List<String>> outputs) {
+        unreleased = outputs;
     }
 
     /** Whether a command or a join has waited for the device's catch-up since this time. */
@@ -50,7 +56,7 @@ public final class ReturningDevices {
     }
 
     public boolean isStopped(String device, String point) {
-        return stopped.contains(List.of(device, point));
+        return stopped.contains(List.of(device, point)) || unreleased.contains(List.of(device, point));
     }
 
     /** Wired equipment joins at once, since a snapshot moves nothing there without a lease. */

@@ -78,6 +78,17 @@ public final class EarlierStages {
         }
     }
 
+    void stood(PassedStages standing) {
+        Set<EarlierOutput> gone = Set.copyOf(standing.getOutputsList());
+        List<EarlierOutput> rest =
+                Lists.only(byTxn.getOrDefault(standing.getTxn(), List.of()), output -> !gone.contains(output));
+        if (rest.isEmpty()) {
+            forget(standing.getTxn());
+        } else {
+            put(standing.getTxn(), List.copyOf(rest));
+        }
+    }
+
     /** The shard has no part of the commit any more. */
     void forget(TxnId txn) {
         List<EarlierOutput> gone = byTxn.remove(txn);

@@ -108,6 +108,7 @@ public final class ShardState {
             case SERVED -> cells.put(fact.getServed().getCell(), fact.getServed());
             case JOINED -> DeviceFacts.join(this, fact.getJoined());
             case FITTED -> ConfigurationCheck.fit(this, fact.getFitted());
+            case STAGES_STOOD -> earlierStages.stood(fact.getStagesStood());
             case STAGES_DATED -> staged.date(fact.getStagesDated());
             case PARTS_DATED -> DeviceFacts.dateParts(this, fact.getPartsDated());
             case HOLD_DATED -> DeviceFacts.dateHold(this, fact.getHoldDated());
