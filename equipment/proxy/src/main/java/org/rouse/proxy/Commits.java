@@ -24,6 +24,7 @@ import org.rouse.messages.proto.Began;
 import org.rouse.messages.proto.Commit;
 import org.rouse.messages.proto.Effort;
 import org.rouse.messages.proto.GatewayItem;
+import org.rouse.messages.proto.Member;
 import org.rouse.platform.Loop;
 import org.rouse.proxy.Actuator.Command;
 import org.rouse.tuples.DeviceTupleIds;
@@ -195,11 +196,15 @@ final class Commits {
         }
     }
 
-    /** The shard times the brief holds of the parts below the floor too. Its clock has run on if both of this machine's stood still. */
-    void endHoldsBy(Map<Long, Integer> mostLeftMs, long floor) {
-        memory.holds().all().stream()
-                .filter(hold -> HoldTerms.isBrief(hold.op().lastsMs()) && partOf(hold.id()) < floor)
-                .forEach(hold -> holdTimers.endWithin(hold.id(), mostLeftMs.getOrDefault(hold.id(), 0)));
+    /** The shard times the holds too. Its clock has run on if this machine was off, or both of its clocks stood still. */
+    void endHoldsBy(Member member) {
+        for (Holding hold : memory.holds().all()) {
+            if (member.containsLongHoldsLeftMs(hold.id())) {
+                holdTimers.endWithin(hold, member.getLongHoldsLeftMsOrThrow(hold.id()));
+            } else if (HoldTerms.isBrief(hold.op().lastsMs()) && partOf(hold.id()) < member.getFloor()) {
+                holdTimers.endWithin(hold, member.getBriefHoldsLeftMsOrDefault(hold.id(), 0));
+            }
+        }
     }
 
     void joined() {

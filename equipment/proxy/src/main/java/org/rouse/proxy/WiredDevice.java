@@ -148,8 +148,10 @@ final class WiredDevice {
                 outputs.adoptIfUnknown(true);
             }
         } else {
-            holdTimers.goOn(member.getBriefHoldsLeftMsMap());
-            talk.holdsGoOn = member.getBriefHoldsLeftMsCount() > 0;
+            Map<Long, Integer> counted = new HashMap<>(member.getBriefHoldsLeftMsMap());
+            member.getBriefHoldsInDoubtList().forEach(counted::remove);
+            holdTimers.goOn(counted);
+            talk.holdsGoOn = !counted.isEmpty();
             commits.resume(Math.max(memory.floor(), member.getFloor()));
             sampler.start();
         }
@@ -166,7 +168,7 @@ final class WiredDevice {
             } else if (!memory.isBlank() && memory.incarnation() == member.getIncarnation()) {
                 voter.raiseFloor(member.getFloor());
                 logged(member.getLoggedSample());
-                commits.endHoldsBy(member.getBriefHoldsLeftMsMap(), member.getFloor());
+                commits.endHoldsBy(member);
             }
             if (memory.isBlank()
                     && member.getIncarnation() > 1

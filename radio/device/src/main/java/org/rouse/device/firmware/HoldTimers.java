@@ -73,8 +73,9 @@ public final class HoldTimers {
     }
 
     /** For a hold whose time something else counts too. */
-    public void endWithin(long id, int leftMs) {
-        dueUsById.computeIfPresent(id, (same, dueUs) -> Math.min(dueUs, board.uptimeUs() + leftMs * Uptime.MS));
+    public void endWithin(Change.Holding hold, int leftMs) {
+        dueUsById.merge(
+                hold.id(), board.uptimeUs() + Math.min(leftMs, memory.holds().leftMs(hold)) * Uptime.MS, Math::min);
     }
 
     /** Where a report costs no airtime, the end of a brief hold is reported too. */

@@ -147,10 +147,8 @@ public final class Devices implements Cells.Listener {
                 .setIncarnation(state.incarnation())
                 .setFloor(claims.floor(device.getName()))
                 .setLoggedSample(state.loggedSample())
-                .putAllBriefHoldsLeftMs(
-                        WiredSpecs.isWired(device)
-                                ? ActuatorHolds.leftOfBriefMs(state.holds(), context.steadyUs())
-                                : Map.of())
+                .mergeFrom(ActuatorHolds.timesLeft(
+                        WiredSpecs.isWired(device) ? state.holds() : List.of(), context.steadyUs()))
                 .setOverridden(WiredSpecs.isWired(device) && state.condition() == Fitness.OVERRIDE && !state.mustJoin())
                 .setNonce(state.nonce())
                 .setMarked(state.isMarked())

@@ -1,9 +1,8 @@
 package org.rouse.shard.state;
 
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.Member;
 import org.rouse.messages.proto.Op;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.HoldDated;
@@ -63,10 +62,19 @@ public final class ActuatorHolds {
                         .setSteadyUs(nowUs));
     }
 
-    /** The most that is left of each brief hold that is not over, by its id. */
-    public static Map<Long, Integer> leftOfBriefMs(List<Holding> holds, long nowUs) {
-        return holds.stream()
-                .filter(hold -> isBrief(hold) && endsUs(hold, nowUs) > nowUs)
-                .collect(Collectors.toMap(ActuatorHolds::id, hold -> (int) leftMs(hold, nowUs)));
+    /** The most that is left of each timed hold, for a gateway that may not have counted all of the time. */
+    public static Member timesLeft(List<Holding> holds, long nowUs) {
+        Member.Builder times = Member.newBuilder();
+        for (Holding hold : holds) {
+            if (isBrief(hold) && endsUs(hold, nowUs) > nowUs) {
+                times.putBriefHoldsLeftMs(id(hold), (int) leftMs(hold, nowUs));
+                if (hold.getCrossedOutage()) {
+                    times.addBriefHoldsInDoubt(id(hold));
+                }
+            } else if (isTimed(hold) && !isBrief(hold) && !hold.getUndated()) {
+                times.putLongHoldsLeftMs(id(hold), (int) Math.max(0, leftMs(hold, nowUs)));
+            }
+        }
+        return times.build();
     }
 }

@@ -150,7 +150,14 @@ public record LoggedOutput(String point, List<Holding> holds, List<SafetyCommand
     }
 
     LoggedOutput dated(long id, long steadyUs) {
-        return change(id, hold -> hold.setSinceSteadyUs(steadyUs).clearUndated());
+        return change(id, hold -> hold.setSinceSteadyUs(steadyUs).clearUndated().clearCrossedOutage());
+    }
+
+    /** After a time that the steady clock has missed. */
+    LoggedOutput afterOutage() {
+        return mapHolds(hold -> ActuatorHolds.isBrief(hold)
+                ? hold.toBuilder().setCrossedOutage(true).build()
+                : hold);
     }
 
     LoggedOutput sharing(long id, long startUs) {

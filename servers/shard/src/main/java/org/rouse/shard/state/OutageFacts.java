@@ -22,6 +22,11 @@ final class OutageFacts {
             return;
         }
         StageTimings.noteOutage(state);
+        if (state.factVersion >= 7) {
+            state.devices.values().stream()
+                    .filter(device -> device.holds().stream().anyMatch(ActuatorHolds::isBrief))
+                    .forEach(device -> device.changeOutputs(LoggedOutput::afterOutage));
+        }
         Age missed = tookOver.hasOutageByDateUs() ? Age.exactly(tookOver.getOutageByDateUs()) : Age.UNKNOWN;
         state.shardBags.eventDates().age(Age.atLeast(missed.leastUs()));
         state.rules.changeAll(

@@ -1,0 +1,13 @@
+# A blackout started a brief hold on wired equipment again
+
+**Found by.** A trial of timed holds through power cuts, on real processes.
+
+**Showed.** A Modbus pump was held on for 30 s. Three seconds in, the drive, its gateway and the coordinator lost power for 70 s. The pump was then started again, and ran for 26 s, with no alarm.
+
+**Cause.** A gateway that starts goes on with a brief hold for what the roster says is left. The shard counts that on its steady clock, which stands still while all coordinators are down.
+
+**Fix.** An outage marks every brief hold (`Holding.crossed_outage`), and the roster lists those as in doubt. A gateway that starts ends them, as a radio device's boot does. One that kept running has timed them itself, and goes on. The date is not used, so a wrong clock changes nothing.
+
+**Cost.** One stored field, from cluster version 7 on. A brief hold also ends early if the coordinators and the gateway restart at different times within it.
+
+**Test.** `WiredBlackoutTest.aBriefHoldIsNotStartedAgainAfterEverythingHasLostPower`, which failed before.

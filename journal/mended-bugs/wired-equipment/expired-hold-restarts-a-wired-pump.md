@@ -1,0 +1,13 @@
+# A long hold that had run out started a wired pump again
+
+**Found by.** A trial of timed holds through power cuts, on real processes.
+
+**Showed.** A Modbus pump was held on for 65 s. Its drive and gateway lost power until 20 s after the end. The gateway then wrote the expired 80 to the stopped pump, and 0 a moment later.
+
+**Cause.** The gateway went on from the last note in its journal, which lacks the time that it was off. The shard's release could not get its vote until the lost command had been written again.
+
+**Fix.** The roster says what is left of every long hold whose time has begun, with zero for one that is over. The gateway takes the lesser of that and its own count, before it reads or writes anything. So it also ends the hold on time if the coordinators are down by then.
+
+**Cost.** One field in the roster. It needs a new gateway and a new leader, but no cluster version.
+
+**Tests.** `WiredBlackoutTest.aLongHoldThatRanOutWhileItsPanelWasOffIsNotStartedAgain` and `aLongHoldGoesOnAfterAPowerCutAndEndsOnTimeWithoutTheCoordinators`, which both failed before.
