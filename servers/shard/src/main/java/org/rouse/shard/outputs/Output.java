@@ -133,8 +133,8 @@ public final class Output {
         return CommittedOutputs.latches(outputs.state(), name, point);
     }
 
-    /** Whether a left-out {@code safety} put marks all the holds that it ends. Older entries pass over the brief ones. */
-    boolean marksEndedHolds() {
+    /** Whether a left-out {@code safety} put marks even the brief holds that it ends, which older entries pass over. */
+    boolean marksBriefHolds() {
         return outputs.state().factVersion() >= LeftOut.CATCH_UP_VERSION;
     }
 

@@ -1,5 +1,6 @@
 package org.rouse.shard.outputs;
 
+import org.rouse.tuples.HoldTerms;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -37,7 +38,8 @@ final class PlayedHolds {
     private final List<Op> leftOut = new ArrayList<>(0);
 
     private final PriorityLayers layers;
-    private final boolean endsOnlyMarked;
+    private final boolean delivers;
+    private final boolean marksBriefHolds;
 
     /**
      * A follow-up waits for no hold that waits after {@code then}, or the stages of two commits could wait for each other. A {@code safety}
@@ -52,8 +54,8 @@ final class PlayedHolds {
                 own.add(hold.getOp());
             }
         }
-        boolean delivers = commands.delivers();
-        endsOnlyMarked = delivers && output.marksEndedHolds();
+        delivers = commands.delivers();
+        marksBriefHolds = output.marksBriefHolds();
         boolean seesStages = !kind.isFollowUp() || commands.isSafety();
         for (Output.Owed each : delivers ? List.<Output.Owed>of() : output.owed()) {
             seesStages &= !each.part().getStage().equals(commands.follows());
@@ -103,7 +105,7 @@ final class PlayedHolds {
      */
     List<Op> belowSafety() {
         return all().stream()
-                .filter(hold -> hold.getPriority() != Urgency.SAFETY && (!endsOnlyMarked || hold.getToBeReleased()))
+                .filter(hold -> hold.getPriority() != Urgency.SAFETY && (!delivers || wasEnded(hold)))
                 .toList();
     }
 
@@ -149,6 +151,10 @@ final class PlayedHolds {
                 .findFirst()
                 .filter(top -> !own.contains(top) && (op.getVerb() == Verb.RELEASE || !agree(top, op)))
                 .orElse(null);
+    }
+
+    private boolean wasEnded(Op hold) {
+        return hold.getToBeReleased() || (!marksBriefHolds && HoldTerms.isBrief(hold.getLastsMs()));
     }
 
     @SuppressWarnings("ReferenceEquality")
