@@ -1,6 +1,5 @@
 package org.rouse.shard.outputs;
 
-import org.rouse.tuples.HoldTerms;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -20,6 +19,7 @@ import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.PriorityLayers;
 import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.HoldTerms;
 
 /**
  * One output's holds as a transaction will find them and leave them, and whose each is.

@@ -247,7 +247,9 @@ final class Reachability {
 
     /** Nobody can seek a device that has never joined. One that has power asks to, so it is silent if it does not do that soon. */
     void awaitFirstJoin(String name) {
-        if (context.state().device(name).incarnation() == 0 && awaitedToJoin.add(name)) {
+        if (context.plan().devices().containsKey(name)
+                && context.state().device(name).incarnation() == 0
+                && awaitedToJoin.add(name)) {
             context.agenda().after(ASKS_TO_JOIN_WITHIN_US, () -> {
                 DeviceSpec device = context.plan().devices().get(name);
                 if (awaitedToJoin.remove(name) && device != null && cells.reaches(device)) {
