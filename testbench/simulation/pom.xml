@@ -13,6 +13,9 @@
   <description>A whole cluster on a virtual clock</description>
   <properties>
     <tests.concurrent>true</tests.concurrent>
+    <!-- .ci/run plays these tests apart, so that the modules after this one need not wait for them. -->
+    <skipTests>false</skipTests>
+    <simulation.skipTests>${skipTests}</simulation.skipTests>
   </properties>
   <dependencies>
     <dependency>
@@ -66,5 +69,13 @@
         </includes>
       </testResource>
     </testResources>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <skipTests>${simulation.skipTests}</skipTests>
+        </configuration>
+      </plugin>
+    </plugins>
   </build>
 </project>
