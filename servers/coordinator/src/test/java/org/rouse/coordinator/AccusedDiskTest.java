@@ -17,7 +17,7 @@ class AccusedDiskTest {
 
     private final TestOperator operator = new TestOperator(List.of("/", "/", "/", "north/"), site(BOTH_AT_NORTH));
     private final TestCluster cluster = operator.cluster;
-    private final WitnessGateway gateway = new WitnessGateway(operator, "b1/gw");
+    private final WitnessGateway gateway = new WitnessGateway(operator, "b1/gw", 4);
 
     @Test
     void aMoveDoesNotLetItServe() {

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.replication.disk.simulated.SimulatedDisk;
 
 /** only-replica-goes-back-unnoticed: a site's only coordinator starts on an earlier disk, and its building has not moved. */
@@ -167,6 +168,24 @@ class LaterWorkTest {
         operator.commit(holder, "b1", "vouched");
     }
 
+    @Test
+    @KnownBug(name = "cluster-of-one-has-no-witness", failsWith = "served from the old disk")
+    void aGatewaySpeaksAgainstTheOldDiskOfAClusterOfOne() {
+        TestOperator alone = new TestOperator(1, 1, 1);
+        var unused = new WitnessGateway(alone, GATEWAY, 1);
+        SimulatedDisk earlier = alone.cluster.disk(1).copy();
+        alone.commit(1, "b1", "later");
+        alone.waitS(1);
+        alone.kill(1);
+        alone.cluster.swapDisk(1, earlier);
+        alone.start(1);
+        alone.waitS(20);
+
+        assertThat(TestOperator.isCommitted(alone.put(1, "b1", "refused")))
+                .as("served from the old disk")
+                .isFalse();
+    }
+
     /** The node is killed soon after its answer, and before the next heartbeat is due. */
     private SimulatedDisk diskBeforeACommit() {
         SimulatedDisk earlier = clinic.cluster.disk(4).copy();
@@ -187,6 +206,6 @@ class LaterWorkTest {
     }
 
     private WitnessGateway startAGateway() {
-        return new WitnessGateway(operator, GATEWAY);
+        return new WitnessGateway(operator, GATEWAY, 4);
     }
 }

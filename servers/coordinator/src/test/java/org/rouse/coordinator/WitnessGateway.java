@@ -2,27 +2,31 @@ package org.rouse.coordinator;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.rouse.messages.WorkMarks;
 import org.rouse.messages.proto.AskDirectory;
 import org.rouse.messages.proto.GatewayDirectory;
 import org.rouse.messages.proto.WorkMark;
 
-/** A gateway's part as a witness of coordinator-4. It has its directory from the data centres, and then moves to that node's site. */
+/** A gateway's part as a witness of one coordinator. It has its directory from coordinator-1, and then moves to that node's site. */
 final class WitnessGateway {
     private static final String MAILBOX = "directory";
 
+    private final String host;
     private final TestCluster.Life life;
     private final Map<String, WorkMark> seen = new TreeMap<>();
     private GatewayDirectory newest = GatewayDirectory.getDefaultInstance();
     boolean isUp = true;
 
-    WitnessGateway(TestOperator operator, String name) {
+    WitnessGateway(TestOperator operator, String name, int node) {
+        host = TestCluster.name(node);
         life = operator.cluster.connect(name);
         life.listen(MAILBOX, life, (from, bytes) -> hear(bytes));
         askADataCentre();
         operator.waitS(1);
-        operator.cluster.places.put(name, operator.cluster.places.get(TestCluster.name(4)));
+        Optional.ofNullable(operator.cluster.places.get(host))
+                .ifPresent(place -> operator.cluster.places.put(name, place));
         remind();
         operator.waitS(4);
     }
@@ -55,7 +59,7 @@ final class WitnessGateway {
                     .setKeepsWork(true)
                     .addAllSeenWork(seen.values())
                     .build();
-            life.send(TestCluster.name(4), MAILBOX, word.toByteArray());
+            life.send(host, MAILBOX, word.toByteArray());
         }
         life.after(500_000, this::remind);
     }
