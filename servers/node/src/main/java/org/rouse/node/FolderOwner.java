@@ -26,8 +26,8 @@ final class FolderOwner {
         }
         for (String owner : owners) {
             if (!owner.equals(node) && hasData) {
-                throw new IOException(folder + " holds the data of " + owner + ", and this node is " + node
-                        + ". Give it its own folder, or an empty one, which it fills from the other members.");
+                throw new IOException("the folder " + folder + " holds the data of " + owner + ", and this node is "
+                        + node + ". Give it its own folder, or an empty one, which it fills from the other members.");
             } else if (!owner.equals(node)) {
                 Files.delete(folder.resolve(PREFIX + owner));
             }
