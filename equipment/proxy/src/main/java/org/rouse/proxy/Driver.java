@@ -439,6 +439,7 @@ final class Driver {
 
     private void end(Port.Reply reply, boolean endsBlindTime) {
         requestsEnded++;
+        lease.polled();
         String name = equipment.provisioning().name();
         if (reply instanceof Port.Unanswered lost) {
             lookAgain();

@@ -17,7 +17,9 @@ import org.rouse.platform.Loop;
  * Whether this gateway may still write to the equipment, which may have been given to another while it hung or was cut off.
  *
  * <p>A write needs a lease from the shard. The end of a hold must not wait for coordinators, so it is enough for that to have watched
- * the registers ever since a lease: another gateway's write would have shown as an override.
+ * the registers ever since a lease: another gateway's write would have shown as an override. Equipment that was silent meanwhile and
+ * shows the same again has had no other writer that matters. But a silence longer than a lease may have been this gateway's own network,
+ * so the shard then gets as long again to say that the equipment has moved.
  */
 final class WriteLease {
     private static final long ASK_AGAIN_US = 500_000;
@@ -45,6 +47,11 @@ final class WriteLease {
     private long surveyedUs = LONG_AGO;
     /** Since when the registers have been seen to hold what this gateway wrote, and nothing else. */
     private long watchedSinceUs = Long.MAX_VALUE;
+
+    private long lastsUs;
+    private long polledUs = LONG_AGO;
+    /** When the equipment last came back from a silence that was longer than a lease. */
+    private long returnedUs = LONG_AGO;
 
     private List<LostCommand> lost = List.of();
     private List<LostCommand> toldLost = List.of();
@@ -104,19 +111,27 @@ final class WriteLease {
             withheldSinceUs = withheld.isEmpty() ? Long.MAX_VALUE : Math.min(withheldSinceUs, loop.nowUs());
         }
         grantAskedUs = Math.max(grantAskedUs, lease.getAskedUs());
-        long lastsUs = lease.getLastsMs() * 1_000L;
+        lastsUs = lease.getLastsMs() * 1_000L;
         untilUs = Math.max(untilUs, lease.getAskedUs() + lastsUs);
         renewUs = untilUs - lastsUs / 2;
     }
 
     void surveyed(boolean asWritten, boolean afterBlindTime) {
         long nowUs = loop.nowUs();
-        if (!asWritten) {
-            watchedSinceUs = Long.MAX_VALUE;
-        } else if (watchedSinceUs == Long.MAX_VALUE || afterBlindTime) {
-            watchedSinceUs = nowUs;
+        polled();
+        watchedSinceUs = asWritten ? Math.min(watchedSinceUs, nowUs) : Long.MAX_VALUE;
+        if (afterBlindTime && nowUs - surveyedUs > lastsUs) {
+            returnedUs = nowUs;
         }
         surveyedUs = nowUs;
+    }
+
+    /** A request has ended, with an answer or without. A gateway that has hung for longer than a lease has not kept watch. */
+    void polled() {
+        if (loop.nowUs() - polledUs > lastsUs) {
+            watchedSinceUs = Long.MAX_VALUE;
+        }
+        polledUs = loop.nowUs();
     }
 
     boolean isHeld() {
@@ -124,7 +139,7 @@ final class WriteLease {
     }
 
     boolean permitsEndOfHold() {
-        return isHeld() || (watchedSinceUs < untilUs && isWatching());
+        return isHeld() || (watchedSinceUs < untilUs && isWatching() && !hasJustReturned());
     }
 
     /**
@@ -137,7 +152,7 @@ final class WriteLease {
             return;
         }
         List<KnownOutput> outputs = known.get();
-        boolean watchIsNew = watchedSinceUs >= untilUs && watchedSinceUs != Long.MAX_VALUE;
+        boolean watchIsNew = (watchedSinceUs >= untilUs && watchedSinceUs != Long.MAX_VALUE) || hasJustReturned();
         boolean wanted = watchIsNew || !withheld.isEmpty() || (mayWriteSoon && (nowUs >= renewUs || !permitsLines()));
         boolean differs = !outputs.equals(told);
         boolean isNews = incarnation != toldIncarnation
@@ -163,6 +178,10 @@ final class WriteLease {
                         ? output.toBuilder().clearSeen().build()
                         : output)
                 .toList();
+    }
+
+    private boolean hasJustReturned() {
+        return returnedUs >= untilUs && loop.nowUs() - returnedUs < lastsUs;
     }
 
     private boolean isWatching() {

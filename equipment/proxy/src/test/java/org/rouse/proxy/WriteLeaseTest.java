@@ -8,6 +8,7 @@ import static org.rouse.proxy.WiredRig.put;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.messages.proto.Lease;
 import org.rouse.platform.VirtualClock;
@@ -102,13 +103,58 @@ class WriteLeaseTest {
     }
 
     @Test
-    void theEndOfAHoldWaitsIfItsRegisterWentUnwatched() {
+    void theEndOfAHoldWaitsIfItsRegisterWentUnpolled() {
+        VirtualClock clock = new VirtualClock(0);
+        WriteLease lease = new WriteLease(clock, request -> {});
+        lease.granted(
+                Lease.newBuilder().setAskedUs(clock.nowUs()).setLastsMs(10_000).build());
+        lease.surveyed(true, false);
+        clock.advance(30_000_000);
+        for (int second = 0; second < 60; second++) {
+            lease.surveyed(true, second == 0);
+            assertThat(lease.permitsEndOfHold()).isFalse();
+            clock.advance(1_000_000);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"13, 6", "50, 6", "13, 30"})
+    void aHoldEndsOnTimeWithoutALeaseThoughItsDriveWasSilentForAWhile(int fromS, int forS) {
+        holdAndLoseTheShard();
+        rig.pass(fromS * 1_000L);
+        rig.answers = false;
+        rig.pass(forS * 1_000L);
+        rig.answers = true;
+        rig.pass((58 - fromS - forS) * 1_000L);
+        assertThat(rig.writes).isEmpty();
+
+        rig.pass(2_000);
+        assertThat(rig.writes).containsExactly("speed 0");
+    }
+
+    @Test
+    void afterALongSilenceTheShardHasTimeToSayThatTheEquipmentHasMoved() {
+        holdAndLoseTheShard();
+        rig.answers = false;
+        rig.pass(70_000);
+        rig.answers = true;
+        rig.pass(9_000);
+        assertThat(rig.writes).isEmpty();
+
+        rig.pass(4_000);
+        assertThat(rig.writes).containsExactly("speed 0");
+    }
+
+    @Test
+    void aHoldDoesNotEndWithoutALeaseIfItsDriveComesBackWithAnotherValue() {
         holdAndLoseTheShard();
         rig.answers = false;
         rig.pass(30_000);
+        rig.registers[SPEED] = 50;
         rig.answers = true;
+        rig.pass(60_000);
 
-        assertWaitsForALease("speed 0");
+        assertThat(rig.writes).isEmpty();
     }
 
     @Test
