@@ -6,10 +6,10 @@
 
 **Cause.** The prepared read kept the aggregate's change out, and other reads shared its lock. A lag stopped only a reader that also named one of the sensors.
 
-**Fix.** `AggregateLags` knows when each bag was last right. A branch waits if that is longer ago than the branch has left, both as it binds and with its votes. A new leader does not know that time, so its readers wait for the first change.
+**Fix.** `AggregateLags` knows when each bag was last right. A branch waits if that is longer ago than the branch has left, both as it binds and with its votes. A new leader does not know that time, so its readers wait for the first change. A loop locks no aggregate, so it is given the newest value instead. The first fix forgot loops, and the trial's script showed that.
 
 Not chosen: waiting for every reading from before the attempt. A restless aggregate would then change under each firing that waited for it.
 
-**Cost.** While the far reader is in doubt, the aggregate's rules abort and its loops are blocked.
+**Cost.** While the far reader is in doubt, the aggregate's rules abort.
 
-**Test.** `LaggingAggregateTest.nothingCommitsOnAValueThatAFarReaderKeepsFromChanging`.
+**Test.** `LaggingAggregateTest.nothingCommitsOnAValueThatAFarReaderKeepsFromChanging` and `aLoopGoesByTheReadingsMeanwhile`.

@@ -50,6 +50,19 @@ class LaggingAggregateTest {
         assertThat(campus.tuples("a/fan")).containsExactly("(\"v\", 35)");
     }
 
+    @Test
+    void aLoopGoesByTheReadingsMeanwhile() {
+        install("rule r; every 2s; do; rd " + MAX + " (?n); put a/fan (\"v\", ?n); end");
+        keepFromChanging();
+        campus.deaf.clear();
+        campus.cutOff.add("b");
+        campus.gateway("a").sample("a/co2", 35);
+        campus.pass(10_000);
+
+        assertThat(campus.tuples(MAX)).contains("(0)");
+        assertThat(campus.tuples("a/fan")).containsExactly("(\"v\", 35)");
+    }
+
     /** The building b commits a read of it, and a does not hear of that. */
     private void keepFromChanging() {
         int before = campus.decisions.size();
@@ -70,6 +83,9 @@ class LaggingAggregateTest {
         campus.gateway("a").sample("a/co2", 0);
         campus.installWith(BuildingPlan.newBuilder()
                 .addRules(rule)
+                .addBags(StoreBagSpec.newBuilder()
+                        .setName("a/_loop.0123456789ab")
+                        .setDerivation(DerivationSpec.newBuilder().setLoop("r")))
                 .addBags(StoreBagSpec.newBuilder()
                         .setName(MAX)
                         .setDerivation(DerivationSpec.newBuilder().setAggregate(max))));

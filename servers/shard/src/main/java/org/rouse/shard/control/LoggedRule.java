@@ -2,11 +2,13 @@ package org.rouse.shard.control;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import org.rouse.messages.proto.Reason;
+import org.rouse.rules.Aggregate;
 import org.rouse.rules.Expression;
 import org.rouse.rules.Line;
 import org.rouse.rules.Proofs;
@@ -60,11 +62,21 @@ abstract sealed class LoggedRule extends Control permits ControlLoop, WatchingRu
         context.agenda().match(review);
     }
 
-    /** The logged bags, with each aggregate as new as the readings that the rule has beside it. */
+    /** The logged bags, with each aggregate as new as the readings that the rule has beside it, and no older than its deadline. */
     final Bags logged() {
-        return context.aggregateLags().isEmpty()
-                ? context.state().shardBags()
-                : context.aggregateLags().over(context.state().shardBags(), bagsOf(rule.lines()));
+        if (context.aggregateLags().isEmpty()) {
+            return context.state().shardBags();
+        }
+        List<String> named = bagsOf(rule.lines());
+        List<String> counted = new ArrayList<>(named);
+        long oldestUs = context.steadyUs() - rule.deadline().toNanos() / 1000;
+        for (String bag : named) {
+            if (context.plan().derivations().get(bag) instanceof Aggregate aggregate
+                    && context.aggregateLags().isOlderThan(bag, oldestUs)) {
+                counted.addAll(aggregate.devices());
+            }
+        }
+        return context.aggregateLags().over(context.state().shardBags(), counted);
     }
 
     final boolean mayAct() {
