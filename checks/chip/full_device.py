@@ -9,12 +9,12 @@ EVENTS = [f"e{n}" for n in range(4)]
 def write(folder):
     requests, stimuli = [], []
 
-    def ask(at_ms, *lines):
-        requests.append({"at_ms": at_ms, "key": f"k{len(requests)}", "deadline_ms": 15000, "ops": "\n".join(lines)})
+    def ask(at_ms, *lines, **more):
+        requests.append({"at_ms": at_ms, "key": f"k{len(requests)}", "deadline_ms": 15000, "ops": "\n".join(lines), **more})
 
-    # Small tuples, since they make the most objects. There are more than the pool can take.
+    # Small tuples, since they make the most objects. There are more than the pool can take. Only `safety` may fill all of it.
     for n in range(64):
-        ask(1000 + 400 * n, *(f'put b/slots ("{slot}", {n})' for slot in SLOTS))
+        ask(1000 + 400 * n, *(f'put b/slots ("{slot}", {n})' for slot in SLOTS), priority="safety")
         stimuli += [(1000 + 400 * n + 50 * index, "b/events", event, n) for index, event in enumerate(EVENTS)]
     # While they are jammed, samples fill their backlogs too.
     for n in range(200):
