@@ -34,7 +34,7 @@ A firing now begins as soon as the older one is bound, and that is 30 ms again.
 "Never waits" did not save a press whose leader was paused: key and press were read in one go, and the key counted from then. A reading now counts from when it was taken, since no sample is dated before that.
 The press may also be read first. An event whose lines are not met therefore stays on trial for as long again as it came late.
 
-**Still open:** two buttons whose rules run in different buildings. Moving both rules to the output's building would order them, but would change the homes, locks and alarms of sites that work. It needs an overload or outage of just one of the two, so `rouse check` warns, and says how to give them one home.
+Rules in different buildings cannot see each other's waiting events. So a rival that has only its button outside the output's building now runs there. Moving the others too would change which sensors they lock and where they raise alarms, so they are [still open](../../open-bugs/two-homes-reorder-two-buttons.md), and `rouse check` warns of them.
 
 ## C. An event is hidden rule by rule
 

@@ -6,9 +6,11 @@ import static org.rouse.gateway.TestCell.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Urgency;
@@ -30,7 +32,7 @@ class LateReportTest {
     @ParameterizedTest
     @EnumSource(names = {"EVENT", "SENSOR"})
     void aReportThatIsSecondsLateIsRepeatedWithItsTrueAge(Point.Role role) {
-        long takenUs = reportLate(role, 10 * SECOND);
+        long takenUs = reportLate(role, 10 * SECOND, true);
 
         assertThat(told).singleElement().satisfies(sample -> {
             assertThat(sample.likelyUs).isBetween(takenUs - SECOND / 10, takenUs + SECOND);
@@ -42,22 +44,32 @@ class LateReportTest {
     @ParameterizedTest
     @CsvSource({"300", "900", "1300"})
     void anEventThatIsALittleLateMayBeAsOldAsItIs(long lateMs) {
-        long takenUs = reportLate(Point.Role.EVENT, lateMs * 1_000);
+        long takenUs = reportLate(Point.Role.EVENT, lateMs * 1_000, true);
 
         assertThat(told).singleElement().satisfies(sample -> assertThat(sample.earliestUs)
                 .isBetween(takenUs - SECOND / 4, takenUs));
     }
 
+    @Test
+    @KnownBug(name = "unstamped-frame-is-dated-by-arrival", failsWith = "the earliest time")
+    void aLateReportWithoutAnOfferMayBeAsOldAsItIs() {
+        long takenUs = reportLate(Point.Role.EVENT, 10 * SECOND, false);
+
+        assertThat(told.get(0).earliestUs).as("the earliest time").isLessThanOrEqualTo(takenUs);
+    }
+
     /** Gives the time at which the sample was taken. */
-    private long reportLate(Point.Role role, long lateUs) {
+    private long reportLate(Point.Role role, long lateUs, boolean offers) {
         TestCell cell = new TestCell(
                 Protocol.WAKE_AWARE,
                 1,
                 Settings.Radio.DEFAULT,
                 List.of(TestCell.device("d", role, new Link(1, 0), true)));
         // A device is invited to make offers once it has been asked.
-        cell.shard.begin(
-                Map.of("d", List.of(DeviceOp.newBuilder().setVerb(Verb.NONE).build())), Urgency.NORMAL);
+        if (offers) {
+            cell.shard.begin(
+                    Map.of("d", List.of(DeviceOp.newBuilder().setVerb(Verb.NONE).build())), Urgency.NORMAL);
+        }
         cell.clock.advance(10 * SECOND);
         cell.shard.onSample = (device, sample) -> {
             long likelyUs = cell.clock.nowUs() - sample.getAgeMs() * 1_000;

@@ -1,6 +1,7 @@
 package org.rouse.site;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import org.rouse.rules.Contest;
 import org.rouse.rules.Interlock;
 import org.rouse.rules.Line;
 import org.rouse.rules.Names;
+import org.rouse.rules.Priority;
 import org.rouse.rules.Rule;
 import org.rouse.rules.SiteMap;
 
@@ -21,13 +23,16 @@ import org.rouse.rules.SiteMap;
  *
  * <p>A counter that is not at home is held from one log write to another, with a trip each way, and its users take turns,
  * so it serves about 50 a second. At home it is bound and decided in one step. But a rule stays where it sees what it must
- * judge: the holds of an output that it watches, the interlocks on those that it commands, and the events of its rivals.
+ * judge: the holds of an output that it watches, the interlocks on those that it commands, and the events of its rivals. Rivals
+ * whose buttons are in different buildings go to the building of their output, where that changes nothing else.
  */
 public final class RuleHomes {
     private final SiteMap sites;
     private final Function<String, @Nullable SiteDevice> devices;
 
-    /** Of the rules that run with their counters, by name. */
+    private final Set<String> interlocked = new HashSet<>();
+
+    /** Of the rules that run with their counters or their rivals, by name. */
     private final Map<String, String> moved = new HashMap<>();
 
     public RuleHomes(Site site) {
@@ -41,20 +46,17 @@ public final class RuleHomes {
             Function<String, @Nullable SiteDevice> devices) {
         this.sites = sites;
         this.devices = devices;
-        Set<String> interlocked = new HashSet<>();
         interlocks.forEach(interlock -> interlocked.addAll(interlock.devices()));
         for (Rule rule : rules) {
             String counting = counterBuilding(rule);
-            if (counting != null
-                    && !commandsAtHome(rule, interlocked)
-                    && watchedOutputs(rule, devices).stream()
-                            .allMatch(line -> Names.building(line.bag()).equals(counting))) {
+            if (counting != null && mayRunIn(counting, rule)) {
                 moved.put(rule.name(), counting);
             }
         }
-        if (!moved.isEmpty()) {
-            keepRivalsTogether(rules);
-        }
+        Map<Contest, List<Rule>> rivals = rivalsAmong(rules);
+        keepTogether(rivals.values());
+        rivals.forEach(this::gather);
+        keepTogether(rivals.values());
     }
 
     public String of(Rule rule) {
@@ -79,11 +81,20 @@ public final class RuleHomes {
         return lines;
     }
 
-    private boolean commandsAtHome(Rule rule, Set<String> outputs) {
-        return rule.lines().stream()
-                .anyMatch(line -> line instanceof Line.Put put
-                        && outputs.contains(put.bag())
-                        && Names.building(put.bag()).equals(sites.homeOf(rule)));
+    /** Its alarms and the health that it reads stay in its own building. */
+    private boolean mayRunIn(String building, Rule rule) {
+        for (Line line : rule.lines()) {
+            String bag = line.bag();
+            if (bag != null
+                    && ((Names.isBuiltIn(bag) && !bag.equals(Names.CLOCK))
+                            || (line instanceof Line.Put
+                                    && interlocked.contains(bag)
+                                    && Names.building(bag).equals(sites.homeOf(rule))))) {
+                return false;
+            }
+        }
+        return watchedOutputs(rule, devices).stream()
+                .allMatch(line -> Names.building(line.bag()).equals(building));
     }
 
     private static boolean takesEvents(Rule rule, Function<String, @Nullable SiteDevice> devices) {
@@ -91,8 +102,7 @@ public final class RuleHomes {
                 .anyMatch(line -> !EventHomes.eventPoints(line, devices).isEmpty());
     }
 
-    /** Rivals move together or not at all. One that stays may keep the rivals of its other outputs there too. */
-    private void keepRivalsTogether(List<Rule> rules) {
+    private Map<Contest, List<Rule>> rivalsAmong(List<Rule> rules) {
         Map<Contest, List<Rule>> rivals = new LinkedHashMap<>();
         for (Rule rule : rules) {
             if (rule.firesOnMatches() && takesEvents(rule, devices)) {
@@ -101,23 +111,55 @@ public final class RuleHomes {
                                 .add(rule));
             }
         }
+        return rivals;
+    }
+
+    /** Rivals move together or not at all. One that stays may keep the rivals of its other outputs there too. */
+    private void keepTogether(Collection<List<Rule>> rivals) {
         for (int before = -1; before != moved.size(); ) {
             before = moved.size();
-            for (List<Rule> all : rivals.values()) {
-                if (all.stream().map(this::of).distinct().count() > 1) {
+            for (List<Rule> all : rivals) {
+                if (areApart(all)) {
                     all.forEach(rule -> moved.remove(rule.name()));
                 }
             }
         }
     }
 
+    private boolean areApart(List<Rule> rivals) {
+        return rivals.stream().map(this::of).distinct().count() > 1;
+    }
+
+    private void gather(Contest contest, List<Rule> rivals) {
+        String building = Names.building(contest.device());
+        List<Rule> away =
+                rivals.stream().filter(rule -> !of(rule).equals(building)).toList();
+        if (areApart(rivals) && away.stream().allMatch(rule -> hasOnlyItsButtonOutside(building, rule))) {
+            away.forEach(rule -> moved.put(rule.name(), building));
+        }
+    }
+
+    /** It then needs that building in any case, and locks nothing from there but its event. Overload never holds a {@code safety} rule up. */
+    private boolean hasOnlyItsButtonOutside(String building, Rule rule) {
+        List<Line> outside = rule.lines().stream()
+                .filter(line -> isOutside(building, line.bag()))
+                .toList();
+        List<Line> events = rule.when().stream()
+                .filter(line -> !EventHomes.eventPoints(line, devices).isEmpty())
+                .toList();
+        return events.size() == 1
+                && events.equals(outside)
+                && rule.priority() != Priority.SAFETY
+                && !rule.acrossSites()
+                && mayRunIn(building, rule);
+    }
+
+    private static boolean isOutside(String building, @Nullable String bag) {
+        return bag != null && !bag.equals(Names.CLOCK) && !Names.building(bag).equals(building);
+    }
+
     private @Nullable String counterBuilding(Rule rule) {
-        // Its alarms and the health that it reads stay in its own building.
-        if (!rule.firesOnMatches()
-                || Names.home(rule.lines()) == null
-                || rule.lines().stream()
-                        .map(Line::bag)
-                        .anyMatch(bag -> bag != null && !bag.equals(Names.CLOCK) && Names.isBuiltIn(bag))) {
+        if (!rule.firesOnMatches() || Names.home(rule.lines()) == null) {
             return null;
         }
         String first = sites.homeOf(rule);

@@ -76,8 +76,15 @@ class RuleHomesTest {
     }
 
     @Test
-    void twoButtonsWithTwoHomesArePointedOut() {
-        assertThat(SmallSite.warnings(SiteLoader.load(files(START + " end; " + stop("b/switch") + " end"))))
+    void twoBuildingsButtonsAreServedWhereTheirOutputIs() {
+        assertThat(homes(START + " end; " + stop("b/switch") + " end")).containsExactly("a", "a");
+    }
+
+    @Test
+    void twoButtonsThatKeepTwoHomesArePointedOut() {
+        String rules = START + " end; " + stop("b/switch") + " put b/fan ('v', 0); end";
+
+        assertThat(SmallSite.warnings(SiteLoader.load(files(rules))))
                 .anyMatch(warning -> warning.contains("can reach a/pump in the wrong order"));
     }
 

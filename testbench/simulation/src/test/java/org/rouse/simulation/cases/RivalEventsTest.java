@@ -9,23 +9,36 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 
 /** A start and a stop of one pump take effect in their order, and a start that is stuck delays no stop. */
 class RivalEventsTest {
     @TempDir
     Path folder;
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void aStarvedLeaderStartsNoStopsRoundBeforeItsStarts(String startsIn) {
+        assertPumpsStopUnderStarvation(startsIn, "");
+    }
+
     @Test
-    void aStarvedLeaderStartsNoStopsRoundBeforeItsStarts() {
-        Stage stage = new Stage(folder).allowanceUa(6_000);
+    @KnownBug(name = "two-homes-reorder-two-buttons", failsWith = "the moves of pump")
+    void twoButtonsKeepTheirOrderThoughOnesRuleMustRunInAnotherBuilding() {
+        assertPumpsStopUnderStarvation("b", "put b/log (1);");
+    }
+
+    private void assertPumpsStopUnderStarvation(String startsIn, String more) {
+        Stage stage = new Stage(folder).allowanceUa(6_000).rules("bag " + startsIn + "/log");
         for (int n = 0; n < 12; n++) {
-            stage.eventLasting("a/start-" + n, 600)
-                    .eventLasting("a/stop-" + n, 600)
+            stage.eventLasting("a/stop-" + n, 600)
+                    .eventLasting(startsIn + "/start-" + n, 600)
                     .actuators("a/pump-" + n);
-            stage.rules(lines(("rule start-N; when; get a/start-N ('v', _); do; put a/pump-N ('v', 1); end; "
+            stage.rules(lines(("rule start-N; when; get " + startsIn + "/start-N ('v', _); do; put a/pump-N ('v', 1); "
+                                    + more + " end; "
                                     + "rule stop-N; when; get a/stop-N ('v', _); do; put a/pump-N ('v', 0); end")
                             .replace("N", String.valueOf(n))))
-                    .sample(11_000 + 40L * n, "a/start-" + n, 1, "")
+                    .sample(11_000 + 40L * n, startsIn + "/start-" + n, 1, "")
                     .sample(12_000 + 40L * n, "a/stop-" + n, 1, "");
         }
         for (String node : List.of("coordinator-1", "coordinator-2", "coordinator-3")) {
@@ -36,7 +49,7 @@ class RivalEventsTest {
         Played played = stage.play(80);
 
         for (int n = 0; n < 12; n++) {
-            assertThat(played.moves("a/pump-" + n)).as("pump " + n).containsExactly(1L, 0L);
+            assertThat(played.moves("a/pump-" + n)).as("the moves of pump " + n).containsExactly(1L, 0L);
         }
     }
 
