@@ -8,6 +8,8 @@ import static org.rouse.messages.proto.Urgency.NORMAL;
 import static org.rouse.messages.proto.Urgency.SAFETY;
 
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -83,6 +85,25 @@ class OwedThroughEditsTest {
         commit(NORMAL, "put b1/fan ('v', 100) if able");
 
         assertRefused(row, false, "is owed a left-out command");
+    }
+
+    @Test
+    void tenThousandOlderStagesHideNoLeftOutCommandFromAnEdit() {
+        String bags = IntStream.range(0, 1_000)
+                .mapToObj(bag -> "bag b1/bag-" + bag + "\n")
+                .collect(Collectors.joining());
+        String others = LAMP + "b1/flow,v,sensor,number,,0,\n";
+        site.apply(others + FAN, bags, Map.of());
+        for (int count = 0; count < 10; count++) {
+            commit(
+                    COMFORT,
+                    "put b1/notes (1); then when rd b1/flow ('v', 1) within 1h\n"
+                            + bags.replace("bag ", "put ").replace("\n", " (1)\n"));
+        }
+        service("b1/fan", 3600);
+        commit(NORMAL, "put b1/fan ('v', 100) if able");
+
+        assertThatThrownBy(() -> site.apply(others, bags, Map.of())).hasMessageContaining("is owed a left-out command");
     }
 
     @Test

@@ -154,6 +154,19 @@ class StageInItsTurnTest {
         assertThat(site.moves("b1/valve")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {120, 130})
+    void aStageGoesOnAsSoonAsItsDevicesFaultEnds(int faultS) {
+        commit(NORMAL, "put b1/valve ('v', 1)" + PROOF + "put b1/notes (1); then; " + OPEN);
+        site.device("b1/damper", Action.FAULT, true);
+        flow();
+        site.pass(faultS);
+        site.device("b1/damper", Action.FAULT, false);
+        site.pass(3);
+
+        assertThat(site.moves("b1/damper")).hasSize(1);
+    }
+
     private void commit(Urgency urgency, String lines) {
         Decision decision = site.submit("b1", urgency, lines.replace('\'', '"')).getDecision();
         assertThat(decision.getOutcome()).as(decision.toString()).isEqualTo(Outcome.COMMITTED);

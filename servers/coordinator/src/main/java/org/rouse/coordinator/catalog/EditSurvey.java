@@ -28,6 +28,7 @@ import org.rouse.messages.proto.HoldRow;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Inspection;
 import org.rouse.messages.proto.LatchRow;
+import org.rouse.messages.proto.LockRow;
 import org.rouse.messages.proto.ReadBag;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
@@ -80,10 +81,9 @@ final class EditSurvey {
         versions.putAll(strandedWork.reseated());
         versions.forEach((building, version) ->
                 questions.add(() -> awaitVersion(building, version, loop.nowUs() + PATIENCE_US)));
-        strandedWork
-                .buildingsWithParts()
-                .forEach(
-                        building -> questions.add(() -> awaitParts(building, any -> true, loop.nowUs() + PATIENCE_US)));
+        for (String building : strandedWork.buildingsWithParts()) {
+            questions.add(() -> awaitParts(building, any -> true, loop.nowUs() + PATIENCE_US));
+        }
         strandedWork.buildings().forEach(building -> questions.add(() -> askHolds(building, "")));
         strandedWork.buildingsWithLatches().forEach(building -> questions.add(() -> askLatches(building, "")));
         strandedWork
@@ -143,16 +143,33 @@ final class EditSurvey {
 
     /** Only the parts that were pending at the first look count, or a busy device could never be removed. */
     private void awaitParts(String building, Predicate<String> counts, long untilUs) {
-        inspect(building, Inspect.newBuilder().setView(Inspect.View.LOCKS).setLimit(OLDEST_LOCKS), found -> {
-            List<String> parts = strandedWork.amongParts(found.getLocksList()).stream()
-                    .filter(counts)
-                    .toList();
+        askParts(building, StrandedWork.PART_STATES, new ArrayList<>(), locks -> {
+            List<String> parts =
+                    strandedWork.amongParts(locks).stream().filter(counts).toList();
             if (!parts.isEmpty() && loop.nowUs() < untilUs) {
                 loop.after(POLL_US, () -> awaitParts(building, Set.copyOf(parts)::contains, untilUs));
             } else {
                 stranded.addAll(parts);
                 askNext();
             }
+        });
+    }
+
+    /** State by state, since any number of stages that only wait may be older. */
+    private void askParts(String building, List<String> states, List<LockRow> parts, Consumer<List<LockRow>> then) {
+        if (states.isEmpty()) {
+            then.accept(parts);
+            return;
+        }
+        Inspect.Builder view = Inspect.newBuilder()
+                .setView(Inspect.View.LOCKS)
+                .setSearch(states.get(0))
+                .setLimit(OLDEST_LOCKS);
+        inspect(building, view, found -> {
+            found.getLocksList().stream()
+                    .filter(lock -> lock.getState().equals(states.get(0)))
+                    .forEach(parts::add);
+            askParts(building, states.subList(1, states.size()), parts, then);
         });
     }
 

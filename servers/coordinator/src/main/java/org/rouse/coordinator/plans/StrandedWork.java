@@ -36,6 +36,9 @@ import org.rouse.tuples.HoldTerms;
  * that it would cut off. A timed hold needs no rule to end it, but one of wired equipment needs its gateway.
  */
 public final class StrandedWork {
+    /** The states of the locks that {@link #amongParts} looks at. A part is pending before it is overdue, so ask in this order. */
+    public static final List<String> PART_STATES = List.of("left-out", "pending", "overdue");
+
     private static final Set<String> PENDING = Set.of("pending", "overdue");
 
     private final Map<String, Change> changes = new HashMap<>();

@@ -39,6 +39,7 @@ import org.rouse.shard.proto.Progress;
 import org.rouse.shard.proto.Settled;
 import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.proto.StagesDated;
+import org.rouse.shard.state.LeftOut;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.ProofWaits;
@@ -114,6 +115,10 @@ public final class FollowUps {
     private static final class Tries {
         /** The devices that the next attempt goes without. */
         final Set<String> leftOut = new HashSet<>();
+
+        /** The device of this building that has stopped the last attempt by its absence. Its return ends the pause. */
+        @Nullable
+        String absent;
 
         Duration deadline = FIRST_PATIENCE;
         int failures;
@@ -271,7 +276,10 @@ public final class FollowUps {
         Tries tries = course.tries.computeIfAbsent(open, any -> new Tries());
         if (open == 0 && isHome) {
             return;
-        } else if (tries.notBeforeUs > context.steadyUs()) {
+        } else if (tries.notBeforeUs > context.steadyUs() && !hasReturned(tries.absent)) {
+            if (tries.absent != null) {
+                context.wakeups().add(context.plan().health(), new HealthNews(this, txn));
+            }
             reviewBy(tries.notBeforeUs, txn);
             return;
         }
@@ -290,6 +298,17 @@ public final class FollowUps {
         parts.removeIf(part -> tries.leftOut.contains(part.getBag()));
         if (!parts.isEmpty()) {
             begin(course, tries, parts);
+        }
+    }
+
+    private boolean hasReturned(@Nullable String absent) {
+        return absent != null && LeftOut.absence(context.state(), absent) == null;
+    }
+
+    private record HealthNews(FollowUps followUps, TxnId txn) implements Runnable {
+        @Override
+        public void run() {
+            followUps.changed(txn);
         }
     }
 
@@ -353,11 +372,13 @@ public final class FollowUps {
             tries.deadline = isSilence ? LATER_PATIENCE : Limits.DEADLINE;
         }
         int doublings = failed.onlyWaited() || someAnswer ? 0 : Math.min(tries.failures++, MOST_DOUBLINGS);
+        tries.absent = LeftOut.absence(context.state(), obstacle.getBag()) == null ? null : obstacle.getBag();
         tries.notBeforeUs = context.steadyUs() + (FIRST_PAUSE_US << doublings);
     }
 
     private void begin(Course course, Tries tries, List<StagedPart> parts) {
         tries.notBeforeUs = Long.MAX_VALUE;
+        tries.absent = null;
         StagedPart first = parts.get(0);
         TransactionSpec.Owner owner = new TransactionSpec.Owner() {
             @Override
@@ -398,7 +419,9 @@ public final class FollowUps {
                     onCommit.accept(decision);
                 } else {
                     planNext(tries, parts, transaction);
-                    reviewBy(tries.notBeforeUs, first.getStage().getTxn());
+                    reviewBy(
+                            tries.absent == null ? tries.notBeforeUs : context.steadyUs(),
+                            first.getStage().getTxn());
                 }
             }
         };

@@ -155,7 +155,7 @@ class PlantSeedsTest {
                         5_000,
                         lines("put a/damper ('v', 2); then when rd a/flow ('v', 1) within 30s;"
                                 + " hold a/damper ('v', 0) for 3s; then; put a/damper ('v', 1); put a/fan ('v', 1)"))
-                .request(6_000, "hold", 5_000, lines("hold a/damper ('v', 3) as client:ann"))
+                .request(6_000, "hold", 5_000, lines("hold a/damper ('v', 2) as client:ann"))
                 .sample(10_000, "a/flow", 1, "")
                 .request(30_000, "release", 5_000, lines("release a/damper ('v') as client:ann"))
                 .play(80);
