@@ -33,6 +33,7 @@ A firing now begins as soon as the older one is bound, and that is 30 ms again.
 
 "Never waits" did not save a press whose leader was paused: key and press were read in one go, and the key counted from then. A reading now counts from when it was taken, since no sample is dated before that.
 The press may also be read first. An event whose lines are not met therefore stays on trial for as long again as it came late.
+The first draft of that let a press count by a key on its own device that was turned later: such a reading was taken to come before every event that had yet to be judged.
 
 Rules in different buildings cannot see each other's waiting events. So a rival that has only its button outside the output's building now runs there. Moving the others too would change which sensors they lock and where they raise alarms, so they are [still open](../../open-bugs/two-homes-reorder-two-buttons.md), and `rouse check` warns of them.
 

@@ -231,8 +231,9 @@ final class EarlyEventFilter {
             admitted = isFirst ? loggedAdmissions() : Set.of();
             lines.see(bags, awaited, isFirst ? unchangedSinceUs() : context.steadyUs());
         } else if (sampler != null
+                && onTrial.isEmpty()
                 && lines.eventLines.stream().allMatch(line -> line.bag().equals(trigger.changed))) {
-            // One device's samples are heard in their true order.
+            // One device's samples are heard in their true order, and its earlier events have been judged.
             lines.amend(bags, awaited);
         } else {
             lines.see(bags, awaited, changedByUs(sampler));

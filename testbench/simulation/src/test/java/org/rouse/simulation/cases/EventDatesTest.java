@@ -74,6 +74,19 @@ class EventDatesTest {
     }
 
     @Test
+    void aLatePressDoesNotCountByAKeyThatItsOwnDeviceTellsOfNext() {
+        Played played = lift("a/both", "rd a/both ('key', 1); " + KEY_IS_ON)
+                .eventLasting("a/both", 60)
+                .withSensor("a/both", "key")
+                .fault("at: 4s, do: jam, target: device a/both, for: 6s")
+                .sample(5_000, "a/both", 1, "")
+                .sample(7_000, "a/both", "key", 1)
+                .play(30);
+
+        assertThat(stories(played)).containsExactly("discarded");
+    }
+
+    @Test
     void aLeaderWithoutTimeKeepsAKeyBeforeItsPress() {
         Played played = lift("a/panel", KEY_IS_ON)
                 .sample(2_000, "a/key", 0, "")
