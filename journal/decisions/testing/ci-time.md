@@ -61,5 +61,11 @@ Options that were tried on one case of 19 s, and left alone:
 A fixed number at once was passed over, since the tests' needs differ tenfold. Two run at once, as before, and another starts only while 45% of the cores
 have been idle for two seconds. A busy or slow machine therefore gets no more load than it did. The cases start closer together by less than they became cheaper.
 
+The Java tests end with modules that wait on real processes: over six minutes on about one core. They waited for the simulation's tests only because Maven builds in order, so those
+are now a job of their own at the lowest priority. They use no real time. Short cases are mixed in among the longest, which would otherwise take all 16 places and leave the cores idle.
+
+**What failed.** The chip's live test was first put among the clusters. At a load of 60 to 75 it failed three times of three: the restless sensor's chip did not vote in time, and the leader said that
+it lacked processor time. So it judges time, and runs as it did, with the shipped options and only jobs of the lowest priority beside it.
+
 **Not done.** Sharing a cluster among tests that inject no fault would save about 15 s for each of a dozen tests, and make them depend on each other.
 No case was moved to the virtual clock.
