@@ -101,11 +101,20 @@ final class UnservedMatches {
             long endUs = real.end() == null ? Spans.FOREVER_US : real.end().atUs();
             List<Stretch> seen =
                     Times.between(due, sure -> sure.begin().atUs(), real.begin().atUs(), endUs - 1);
-            if (commits[index] == 0 && !seen.isEmpty()) {
+            if (commits[index] == 0 && !seen.isEmpty() && !isCarriedOutOfService(rule, real, endUs)) {
                 unserved.add(match(rule, real, seen.get(0), witnessed));
             }
         }
         return unserved;
+    }
+
+    /** Whether a sensor that the rule cannot do without began it while out of service, and stayed so to its end. That is no match. */
+    private boolean isCarriedOutOfService(Rule rule, Stretch real, long endUs) {
+        return real.begin().line() instanceof DeviceLine sample
+                && rule.when().stream().noneMatch(line -> line.is(Line.Verb.OR))
+                && rule.when().stream().anyMatch(line -> line.is(Line.Verb.RD) && sample.device().equals(line.bag()))
+                && history.absences().outOfService(sample.device()).spans().stream()
+                        .anyMatch(out -> out.fromUs() <= real.begin().atUs() && out.toUs() >= Math.min(endUs, history.endUs()));
     }
 
     /** An edit of the rule starts its timer again. The record does not say when the site was first applied, only that it was by time 0. */
