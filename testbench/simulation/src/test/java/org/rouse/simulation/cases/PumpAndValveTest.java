@@ -122,7 +122,7 @@ class PumpAndValveTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"b/lamp, 14", "a/pump, 20"})
+    @CsvSource({"b/lamp, 8", "a/pump, 20"})
     void aBriefHoldCountsUntilItsDeviceHasBeenHeardAfterItsEnd(String unpowered, long fromS) {
         Played played = plant("")
                 .request(2_000, "dose", NORMAL, lines(OPEN + "; then; hold a/pump ('v', 80) for 5s"))

@@ -112,9 +112,12 @@ final class UnservedMatches {
     private boolean isCarriedOutOfService(Rule rule, Stretch real, long endUs) {
         return real.begin().line() instanceof DeviceLine sample
                 && rule.when().stream().noneMatch(line -> line.is(Line.Verb.OR))
-                && rule.when().stream().anyMatch(line -> line.is(Line.Verb.RD) && sample.device().equals(line.bag()))
+                && rule.when().stream()
+                        .anyMatch(
+                                line -> line.is(Line.Verb.RD) && sample.device().equals(line.bag()))
                 && history.absences().outOfService(sample.device()).spans().stream()
-                        .anyMatch(out -> out.fromUs() <= real.begin().atUs() && out.toUs() >= Math.min(endUs, history.endUs()));
+                        .anyMatch(out ->
+                                out.fromUs() <= real.begin().atUs() && out.toUs() >= Math.min(endUs, history.endUs()));
     }
 
     /** An edit of the rule starts its timer again. The record does not say when the site was first applied, only that it was by time 0. */
