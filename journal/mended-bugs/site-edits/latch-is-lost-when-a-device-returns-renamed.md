@@ -10,4 +10,4 @@
 
 **Cost.** The field `Standing.latches`, from cluster version 7, and a new refusal.
 
-**Tests.** `OwedThroughEditsTest#aRemovedUnitComesBackLatchedAndOutOfService`, `#anEditThatWouldEndALatchIsRefused`.
+**Tests.** `RestoredDevicesTest#aUnitThatABackupsSiteLacksComesBackLatchedAndOutOfService`, `OwedThroughEditsTest#aRemovedUnitComesBackLatchedAndOutOfService`, `#anEditThatWouldEndALatchIsRefused`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `OwedThroughEditsTest#aRemovedUnitComesBackLatchedAndOutOfService`, `#theOrderOfARemovedUnitEndsOnTime`, `#aUnitThatIsOutOfServiceDoesNotMoveToAnotherBuilding`.
+**Tests.** `RestoredDevicesTest#aUnitThatABackupsSiteLacksComesBackLatchedAndOutOfService`, `OwedThroughEditsTest#aRemovedUnitComesBackLatchedAndOutOfService`, `#theOrderOfARemovedUnitEndsOnTime`, `#aUnitThatIsOutOfServiceDoesNotMoveToAnotherBuilding`.

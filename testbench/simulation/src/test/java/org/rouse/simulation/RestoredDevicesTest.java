@@ -20,6 +20,9 @@ import org.rouse.coordinator.recovery.BackupReader;
 import org.rouse.coordinator.recovery.BackupWriter;
 import org.rouse.messages.proto.Backup;
 import org.rouse.messages.proto.BackupPiece;
+import org.rouse.messages.proto.ServiceOrder;
+import org.rouse.messages.proto.ShardRequest;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
 import org.rouse.site.SiteFiles;
@@ -136,6 +139,55 @@ class RestoredDevicesTest {
 
         assertThat(shop.moves()).containsOnly("b1/fan 7", "b1/door 3", "b2/valve 5");
         shop.assertServes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aUnitThatABackupsSiteLacksComesBackLatchedAndOutOfService(boolean wasLatchedBefore) {
+        SiteFiles without = shop.edited("b1/fan,b1/gw,5,yes\n", "", "b1/fan,speed,actuator,number,0,\n", "");
+        if (wasLatchedBefore) {
+            latchAndTakeOutTheFan();
+        }
+        shop.apply(without, true);
+        byte[] backup = shop.backUp();
+        if (wasLatchedBefore) {
+            shop.loseCoordinators(Action.WIPE);
+        } else {
+            shop.apply(shop.files());
+            shop.pass(60);
+            latchAndTakeOutTheFan();
+        }
+        shop.restore(backup);
+        shop.resume();
+
+        shop.apply(shop.files());
+        shop.pass(60);
+        assertThat(shop.alarms("b1")).contains("out-of-service");
+        orderForTheFan(0);
+        shop.pass(60);
+
+        assertThat(shop.submit("put b1/fan (\"speed\", 1)")
+                        .getAnswer()
+                        .getDecision()
+                        .getLatchedByList())
+                .hasSize(1);
+    }
+
+    private void latchAndTakeOutTheFan() {
+        shop.await(shop.send("put b1/fan (\"speed\", 7)", Urgency.SAFETY));
+        shop.pass(2);
+        orderForTheFan(3_600_000);
+    }
+
+    private void orderForTheFan(long forMs) {
+        shop.ask(
+                "b1",
+                ShardRequest.newBuilder()
+                        .setService(ServiceOrder.newBuilder()
+                                .setDevice("b1/fan")
+                                .setForMs(forMs)
+                                .setBy("ann")
+                                .setWhy("new belt")));
     }
 
     @Test

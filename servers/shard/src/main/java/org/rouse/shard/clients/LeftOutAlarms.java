@@ -23,6 +23,9 @@ final class LeftOutAlarms {
     private static final String KIND = "left-out";
     private static final List<String> LESSER = List.of("comfort", "normal", "manual");
 
+    /** A leader of an earlier release would close an alarm that has a detail, and lose its acknowledgement. */
+    private static final int DETAIL_VERSION = 7;
+
     private final LeaderContext context;
     private final Map<String, String> details = new HashMap<>();
 
@@ -63,7 +66,10 @@ final class LeftOutAlarms {
                 alarms.add(
                         DeviceAlarms.alarmSince(KIND, device, text, context.dateUs(gravest.getSinceSteadyUs()))
                                 .toBuilder()
-                                .setDetail(details.getOrDefault(device, detail))
+                                .setDetail(
+                                        context.clusterVersion() < DETAIL_VERSION
+                                                ? ""
+                                                : details.getOrDefault(device, detail))
                                 .build());
             }
         }
