@@ -69,3 +69,8 @@ it lacked processor time. So it judges time, and runs as it did, with the shippe
 
 **Not done.** Sharing a cluster among tests that inject no fault would save about 15 s for each of a dozen tests, and make them depend on each other.
 No case was moved to the virtual clock.
+
+## Large records
+
+`NoEarlyEvents` rebuilt `Troubles`, which goes through the record's extra lines, for each rule. It now builds one, and skips a rule that discarded nothing. The gain was not measured,
+and the other checks have not been timed at two sizes.
