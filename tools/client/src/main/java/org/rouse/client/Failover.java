@@ -2,8 +2,10 @@ package org.rouse.client;
 
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.NoRouteToHostException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,12 +14,15 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +37,9 @@ final class Failover {
     private final List<Server> servers;
     private final Duration patience;
     private final AtomicInteger preferred = new AtomicInteger();
+    private final AtomicInteger turns = new AtomicInteger();
+    private final Set<Integer> helpful = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
 
     Failover(List<Server> servers, Duration patience) {
         if (servers.isEmpty()) {
@@ -65,28 +73,66 @@ final class Failover {
         return run(Duration.ZERO, attempt, false);
     }
 
+    <T> T runForWhole(Attempt<T> attempt, Predicate<T> isWhole, BinaryOperator<T> merge) {
+        return runForWhole(attempt, isWhole, merge, answer -> 0);
+    }
+
     /**
      * A coordinator that is cut off from some of the others answers with only a part. Then a few others are asked once, and their
-     * answers are merged until they make a whole.
+     * answers are merged until they make a whole. One that was silent the last time is asked but not waited for, so that a line that is
+     * down does not hold up every look at the rest.
+     *
+     * @param lacking counts the buildings that an answer lacks
      */
-    <T> T runForWhole(Attempt<T> attempt, Predicate<T> isWhole, BinaryOperator<T> merge) {
+    <T> T runForWhole(Attempt<T> attempt, Predicate<T> isWhole, BinaryOperator<T> merge, ToLongFunction<T> lacking) {
         T best = runOnAny(attempt);
         if (isWhole.test(best)) {
             return best;
         }
-        List<Integer> others = fewAfter(preferred.get());
-        BlockingQueue<Reply<T>> replies = ask(others, attempt);
-        for (int left = others.size(); left > 0 && !isWhole.test(best); left--) {
+        List<Integer> others = nextToAsk(preferred.get());
+        Set<Integer> awaited = new HashSet<>(others);
+        awaited.removeAll(silent);
+        BlockingQueue<Reply<T>> replies = ask(others, server -> notingSilence(server, attempt));
+        while (!isWhole.test(best) && !(awaited.isEmpty() && replies.isEmpty())) {
             Reply<T> reply = next(replies);
+            awaited.remove(reply.server);
+            helpful.remove(reply.server);
             T answer = reply.answer;
             if (answer != null) {
+                long lacked = lacking.applyAsLong(best);
                 best = merge.apply(best, answer);
+                if (lacking.applyAsLong(best) < lacked) {
+                    helpful.add(reply.server);
+                }
                 if (isWhole.test(answer)) {
                     preferred.set(reply.server);
                 }
             }
         }
         return best;
+    }
+
+    private <T> T notingSilence(Server server, Attempt<T> attempt) throws IOException {
+        try {
+            T answer = attempt.on(server);
+            silent.remove(servers.indexOf(server));
+            return answer;
+        } catch (SocketTimeoutException | NoRouteToHostException silence) {
+            silent.add(servers.indexOf(server));
+            throw silence;
+        }
+    }
+
+    /** Those that last had something to add, and the rest in turn, so that none of a long list is passed over for good. */
+    private List<Integer> nextToAsk(int asked) {
+        int turn = turns.getAndUpdate(last -> (last + 1) % servers.size());
+        Stream<Integer> inTurn = fewAfter(asked).stream().map(index -> (index + turn) % servers.size());
+        return Stream.of(helpful.stream(), inTurn, fewAfter(asked).stream())
+                .flatMap(some -> some)
+                .filter(index -> index != asked)
+                .distinct()
+                .limit(MOST_ASKED_AT_ONCE)
+                .toList();
     }
 
     /** For a question that changes nothing. Once a server has been silent, a few others are asked at once. */
@@ -96,7 +142,7 @@ final class Failover {
             int asked = servers.indexOf(server);
             try {
                 return new Reply<>(asked, attempt.on(server));
-            } catch (SocketTimeoutException silent) {
+            } catch (SocketTimeoutException silence) {
                 List<Integer> others = fewAfter(asked);
                 BlockingQueue<Reply<T>> replies = ask(others, attempt);
                 for (int left = others.size(); left > 0; left--) {
@@ -107,9 +153,9 @@ final class Failover {
                 }
                 if (System.nanoTime() - startedNs >= patience.toNanos()) {
                     throw new NoAnswerException(
-                            "no coordinator answered (" + server + ": " + silent.getMessage() + ")");
+                            "no coordinator answered (" + server + ": " + silence.getMessage() + ")");
                 }
-                throw silent;
+                throw silence;
             }
         });
         preferred.set(answered.server);

@@ -146,7 +146,8 @@ public final class RouseClient {
                     return answer;
                 },
                 Status::isWhole,
-                Status::with);
+                Status::with,
+                Status::leaderless);
     }
 
     static Status status(Server server) throws IOException {
@@ -513,7 +514,8 @@ public final class RouseClient {
         Rows<?> page = failover.<Rows<?>>runForWhole(
                 server -> exchange(server.open("GET", path, TRY), null, Rows.class),
                 rows -> rows.missing().isEmpty(),
-                (one, other) -> other.missing().size() < one.missing().size() ? other : one);
+                (one, other) -> other.missing().size() < one.missing().size() ? other : one,
+                rows -> rows.missing().size());
         List<T> rows =
                 page.rows().stream().map(fields -> Json.convert(fields, row)).toList();
         return new Rows<>(rows, page.total(), page.more(), page.missing());

@@ -49,10 +49,9 @@ public record Status(
                 .orElse(ZoneOffset.UTC);
     }
 
-    /** Whether no other coordinator could have more to say. */
+    /** Whether no other coordinator could have more to say. A site that is out of this one's reach may not be out of the client's. */
     boolean isWhole() {
-        return catalogLeader != null
-                && buildings.stream().allMatch(building -> building.leader != null || building.outOfReach);
+        return catalogLeader != null && leaderless() == 0;
     }
 
     /** The better informed of the two, with the buildings that only the other could reach. */
@@ -88,7 +87,7 @@ public record Status(
                 formerBuildings);
     }
 
-    private long leaderless() {
+    long leaderless() {
         return buildings.stream().filter(building -> building.leader == null).count();
     }
 
