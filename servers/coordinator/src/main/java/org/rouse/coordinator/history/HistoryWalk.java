@@ -24,7 +24,7 @@ final class HistoryWalk {
     private final Recall recall;
     private final long after;
     private final int limit;
-    /** Bytes that every wanted decision holds, a character for each. Of a transaction's id, only its home is text. */
+    /** Bytes that every wanted decision holds, a character for each. Of a transaction's id, only its home is text, and a point is stored apart from its device. */
     private final String mark;
 
     private final Stretch.Builder found = Stretch.newBuilder();
@@ -36,7 +36,7 @@ final class HistoryWalk {
     HistoryWalk(HistoryQuery query) {
         recall = query.getRecall();
         after = query.getAfter();
-        mark = new String(recall.getName().replaceFirst("\\.\\d+\\.\\d+$", "").getBytes(UTF_8), ISO_8859_1);
+        mark = new String(recall.getName().replaceFirst("\\.[^/]*$", "").getBytes(UTF_8), ISO_8859_1);
         limit = recall.getLimit() <= 0 ? MOST_A_PAGE : Math.min(recall.getLimit(), MOST_A_PAGE);
         bytesLeft = (query.getMostBytes() == 0 ? PAGE_BYTES : Math.min(query.getMostBytes(), PAGE_BYTES))
                 - (long) Figures.PAGE_FRAME_BYTES;

@@ -63,9 +63,11 @@ public final class TrendFormat implements VolumeFormat<TrendSample> {
         BlockWriter writer = new BlockWriter();
         for (String series = least(cursors); series != null; series = least(cursors)) {
             List<TrendSample> samples = new ArrayList<>();
+            long lastEntry = 0;
             for (Cursor cursor : cursors) {
                 if (series.equals(cursor.series())) {
-                    extend(samples, cursor.block.remove().samples());
+                    extend(samples, cursor.block.remove().samples(), cursor.afterEntry < lastEntry);
+                    lastEntry = Math.max(lastEntry, cursor.lastEntry);
                 }
             }
             writer.add(samples);
@@ -83,8 +85,8 @@ public final class TrendFormat implements VolumeFormat<TrendSample> {
         return all;
     }
 
-    /** Adds the samples of a volume that ends no earlier in the log. Those that both have are kept once. */
-    static void extend(List<TrendSample> samples, List<TrendSample> later) {
+    /** Adds the samples of a volume that ends no earlier in the log. If the two share log entries, the samples that both have are kept once. */
+    static void extend(List<TrendSample> samples, List<TrendSample> later, boolean sharesEntries) {
         int apart = samples.size();
         while (apart > 0 && samples.get(apart - 1).tick() >= later.get(0).tick()) {
             apart--;
@@ -100,7 +102,8 @@ public final class TrendFormat implements VolumeFormat<TrendSample> {
             samples.addAll(later.subList(next, first));
             next = first;
             List<TrendSample> run = withoutIdleReminders(earlier.subList(from, to));
-            samples.addAll(run.subList(0, run.size() - overlap(run, later.subList(first, endOf(later, first, tick)))));
+            int repeats = sharesEntries ? overlap(run, later.subList(first, endOf(later, first, tick))) : 0;
+            samples.addAll(run.subList(0, run.size() - repeats));
             from = to;
         }
         samples.addAll(later.subList(next, later.size()));
@@ -159,11 +162,15 @@ public final class TrendFormat implements VolumeFormat<TrendSample> {
     /** Goes through a volume's series with one block in memory. */
     private static final class Cursor {
         final ArrayDeque<Stored> block = new ArrayDeque<>();
+        final long afterEntry;
+        final long lastEntry;
         private final Volume volume;
         private final Iterator<BlockOutline> index;
 
         Cursor(Volume volume) {
             this.volume = volume;
+            afterEntry = volume.afterEntry();
+            lastEntry = volume.lastEntry();
             index = volume.index().iterator();
         }
 

@@ -5,7 +5,9 @@ import static org.rouse.shard.recording.TrendSample.DAY_US;
 import static org.rouse.shard.recording.TrendSample.TICK_US;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -42,6 +44,9 @@ public final class TrendSearch {
 
     private final VolumeStore.Contents<TrendSample> trends;
     private final TrendDates dates;
+    /** For each series, the last log entry of the volumes in which it has been found. */
+    private final Map<String, Long> lastEntries = new HashMap<>();
+
     private final Subject subject;
     private final long since;
     private final long every;
@@ -223,7 +228,7 @@ public final class TrendSearch {
                         .filter(sample -> subject.wants(sample.series()))
                         .toList())
                 .values()
-                .forEach(this::add);
+                .forEach(samples -> add(samples, trends.unwrittenAfter(), Long.MAX_VALUE));
     }
 
     private long read(Volume volume) {
@@ -240,7 +245,7 @@ public final class TrendSearch {
                 for (TrendFormat.Stored stored : TrendFormat.read(volume, index.get(at))) {
                     if (subject.wants(stored.series())) {
                         List<TrendSample> samples = stored.samples();
-                        add(samples);
+                        add(samples, volume.afterEntry(), volume.lastEntry());
                         showsAMisdatedSample |= samples.stream()
                                 .anyMatch(sample -> sample.tick() > soundTick && dates.of(sample.tick()) < until);
                         count += samples.size();
@@ -251,7 +256,10 @@ public final class TrendSearch {
         return count;
     }
 
-    private void add(List<TrendSample> samples) {
-        TrendFormat.extend(found.computeIfAbsent(samples.get(0).series(), any -> new ArrayList<>()), samples);
+    private void add(List<TrendSample> samples, long afterEntry, long lastEntry) {
+        String series = samples.get(0).series();
+        boolean sharesEntries = afterEntry < lastEntries.getOrDefault(series, 0L);
+        TrendFormat.extend(found.computeIfAbsent(series, any -> new ArrayList<>()), samples, sharesEntries);
+        lastEntries.merge(series, lastEntry, Math::max);
     }
 }

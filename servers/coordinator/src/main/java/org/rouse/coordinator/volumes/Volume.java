@@ -11,6 +11,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.rouse.coordinator.plans.Compression;
 import org.rouse.coordinator.proto.BlockOutline;
+import org.rouse.coordinator.proto.LogRange;
 import org.rouse.coordinator.proto.VolumeIndex;
 import org.rouse.coordinator.proto.VolumeOutline;
 import org.rouse.replication.disk.Disk;
@@ -107,6 +108,21 @@ public final class Volume {
 
     public VolumeOutline outline() {
         return outline;
+    }
+
+    /** Its records are of log entries after this one. */
+    public long afterEntry() {
+        return outline.getRangesList().stream()
+                .mapToLong(LogRange::getAfter)
+                .min()
+                .orElse(0);
+    }
+
+    public long lastEntry() {
+        return outline.getRangesList().stream()
+                .mapToLong(LogRange::getLast)
+                .max()
+                .orElse(0);
     }
 
     public List<BlockOutline> index() {

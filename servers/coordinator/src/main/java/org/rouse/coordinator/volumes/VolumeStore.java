@@ -71,8 +71,12 @@ public final class VolumeStore<T> {
     private record Batch<T>(
             VolumeOutline outline, AtomicReference<@Nullable List<T>> records, long heapBytes, List<Volume> expired) {}
 
-    /** All that a store has at one moment, oldest first. */
-    public record Contents<T>(List<Volume> volumes, List<T> unwritten, boolean whole) {}
+    /** All that a store has at one moment, oldest first. The unwritten records are of log entries after {@code unwrittenAfter}. */
+    public record Contents<T>(List<Volume> volumes, List<T> unwritten, long unwrittenAfter, boolean whole) {
+        public Contents(List<Volume> volumes, List<T> unwritten, boolean whole) {
+            this(volumes, unwritten, 0, whole);
+        }
+    }
 
     /** {@code members} names those who may hold volumes, or nobody while they may run a release that keeps none. */
     public VolumeStore(
@@ -225,7 +229,12 @@ public final class VolumeStore<T> {
             }
             unwritten.addAll(waiting);
             boolean isAll = isWhole();
-            shelf.read(shelf.volumes(), volumes -> work.apply(new Contents<>(volumes, unwritten, isAll)), answer);
+            long after = unwrittenRanges().stream()
+                    .mapToLong(LogRange::getAfter)
+                    .min()
+                    .orElseThrow();
+            shelf.read(
+                    shelf.volumes(), volumes -> work.apply(new Contents<>(volumes, unwritten, after, isAll)), answer);
         });
     }
 

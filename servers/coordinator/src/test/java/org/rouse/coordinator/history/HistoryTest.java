@@ -88,6 +88,29 @@ class HistoryTest {
         }
     }
 
+    /** history-of-a-point-empties-after-5-s */
+    @ParameterizedTest
+    @ValueSource(strings = {"speed", "SAT.PV"})
+    void aPointIsFoundInAWrittenBlock(String point) {
+        DecisionHistory history = open(100);
+        Decision.Builder decision = Decision.newBuilder().setProposedUs(1);
+        decision.addOpsBuilder()
+                .setBag("b1/fan.2")
+                .getEntryBuilder()
+                .getTupleBuilder()
+                .addFieldsBuilder()
+                .setText(point);
+        history.add(DecisionRun.of(
+                Decisions.newBuilder().addDecisions(decision).setCursor(1).build()));
+        history.write();
+        clock.advance(10_000_000);
+
+        assertThat(recall(history, Recall.newBuilder().setName("b1/fan.2." + point)))
+                .containsExactly(1L);
+        assertThat(recall(history, Recall.newBuilder().setName("b1/fan.2.other")))
+                .isEmpty();
+    }
+
     @Test
     void aNameAndTimesNarrowIt() {
         DecisionHistory history = open(100);

@@ -64,7 +64,9 @@ class TrendStoreTest {
             lone.apply(log.subList(count, count + 1));
             if (random.nextInt(400) == 0) {
                 lone.snapshot();
-                lone.apply(log.subList(Math.max(0, log.size() - random.nextInt(2) * random.nextInt(900)), log.size()));
+                List<TrendSample> again =
+                        log.subList(Math.max(0, log.size() - random.nextInt(2) * random.nextInt(900)), log.size());
+                lone.replay(again.size(), again);
             }
         }
         assertThat(rows(0, tick + 1, 0)).isEqualTo(model);
@@ -80,6 +82,25 @@ class TrendStoreTest {
         }
 
         assertThat(lone.stops).hasSize(isSlow ? 1 : 0).allMatch(why -> why.contains("the disk is so slow"));
+    }
+
+    /** trend-drops-repeats-at-a-snapshot. So many snapshots have their volumes merged. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 100})
+    void equalEventsOfOneTickAreKeptThoughSnapshotsPartThem(int snapshots) {
+        TrendSample pulse = TrendSample.of(
+                TrendSample.Role.EVENT.series("b1/co2", "ppm"),
+                START_US / TICK_US + 1,
+                TrendSample.Kind.INSTANT,
+                Protos.data(Value.of(1)),
+                0);
+        for (int count = 0; count < snapshots; count++) {
+            lone.apply(List.of(pulse));
+            lone.snapshot();
+        }
+        lone.apply(List.of(pulse));
+
+        assertThat(rows(0, 10, 0)).filteredOn(TrendRow::hasValue).hasSize(snapshots + 1);
     }
 
     @Test

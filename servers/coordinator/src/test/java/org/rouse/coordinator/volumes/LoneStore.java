@@ -52,6 +52,15 @@ public final class LoneStore<T> {
         store.reached(0, ++index, clock.nowUs());
     }
 
+    /** The member starts again, and its log gives the records of its last so many entries a second time. */
+    public void replay(int entries, List<T> records) {
+        if (entries > 0) {
+            store.startAt(0, index - entries, clock.nowUs(), () -> {});
+            records.forEach(store::add);
+            store.reached(0, index, clock.nowUs());
+        }
+    }
+
     public void snapshot() {
         var unused = store.before(() -> "").get();
         clock.advance(100_000);
