@@ -117,11 +117,11 @@ final class GroupFactory {
         };
     }
 
-    /** The holders, but for those that are dead and being removed, whom nobody should wait for. */
+    /** The holders, but for those that an operator has removed while they were down, whom nobody should wait for. */
     private List<String> historians(String building) {
         List<String> holders = new ArrayList<>(hostedGroups.members(building));
         for (Seat seat : hostedGroups.directory().getCoordinatorsList()) {
-            if (seat.getLeaving() && hostedGroups.heartbeat(seat.getNode()) == null) {
+            if (seat.getLeaving() && !seat.getAwaited() && hostedGroups.heartbeat(seat.getNode()) == null) {
                 holders.remove(seat.getNode());
             }
         }

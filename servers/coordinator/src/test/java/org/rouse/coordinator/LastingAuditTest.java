@@ -97,6 +97,47 @@ class LastingAuditTest {
                 .endsWith("remove-coordinator");
     }
 
+    /** restart-in-a-member-remove-loses-the-audit */
+    @Test
+    void leavingCoordinatorsThatRestartBeforeTheirAuditIsCopiedAreWaitedFor() {
+        moveWithoutCopying();
+        site.kill(1, 2, 3);
+        cluster.loses = mailbox -> false;
+        site.waitS(60);
+        site.start(1, 2, 3);
+        cluster.runUntil(() -> cluster.status(4).coordinators().size() == 3, 120);
+        site.kill(1, 2, 3);
+
+        assertThat(site.auditedCommits(4, "b1")).isEqualTo(keys);
+    }
+
+    @Test
+    void leavingCoordinatorsThatDieAreGivenUpOnceTheyAreRemovedAgain() {
+        moveWithoutCopying();
+        site.kill(1, 2, 3);
+        cluster.loses = mailbox -> false;
+        site.waitS(60);
+        assertThat(cluster.status(4).coordinators()).hasSize(6);
+
+        removeTheFirstThree();
+        site.waitS(60);
+
+        assertThat(cluster.status(4).coordinators()).hasSize(3);
+    }
+
+    private void moveWithoutCopying() {
+        commit(300);
+        cluster.loses = LastingAuditTest::carriesCopies;
+        site.add(1, 4, 5, 6);
+        removeTheFirstThree();
+        site.waitS(40);
+    }
+
+    private void removeTheFirstThree() {
+        List.of(1, 2, 3)
+                .forEach(node -> cluster.await(cluster.node(4).removeCoordinator(TestCluster.name(node), "admin")));
+    }
+
     @Test
     void aNewClusterGetsTheAuditOfTheCatalogAndOfAFormerBuildingOnceHoweverOftenItIsRestored() {
         site.commit(1, "b2", "before the rename");

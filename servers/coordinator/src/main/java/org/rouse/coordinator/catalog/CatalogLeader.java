@@ -542,7 +542,10 @@ final class CatalogLeader {
 
     private Directory tidied(Directory directory) {
         Directory seats = Directories.withoutLeavers(directory, node -> isInformed(node, directory.getVersion()));
-        return Balancer.keepingTheLiving(Directories.withMovesDone(seats, this::hasMoved), this::isUp, host::wasEverUp);
+        return Balancer.keepingTheLiving(
+                Directories.withMovesDone(Directories.awaitingTheLiving(seats, this::isUp), this::hasMoved),
+                this::isUp,
+                host::wasEverUp);
     }
 
     private boolean hasMoved(Placement group) {

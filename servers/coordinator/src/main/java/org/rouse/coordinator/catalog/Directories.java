@@ -26,6 +26,8 @@ public final class Directories {
     static final int MOST_COORDINATORS = 1_000;
     private static final Pattern COORDINATOR = Pattern.compile("coordinator-[1-9][0-9]{0,3}");
 
+    private static final int AWAITS_LEAVERS_VERSION = 7;
+
     private Directories() {}
 
     /** Version zero, which every node can work out for itself. */
@@ -153,13 +155,28 @@ public final class Directories {
     static Directory withLeaving(Directory directory, String node, Predicate<String> isUp) {
         int index = requireSeat(directory, node);
         Directory.Builder next = directory.toBuilder();
-        next.getCoordinatorsBuilder(index).setLeaving(true);
+        next.getCoordinatorsBuilder(index).setLeaving(true).setAwaited(isAwaited(directory, node, isUp));
         int replicas = directory.getCatalog().getWantedCount();
         if (staying(next, directory) < replicas) {
             throw new Objection(
                     "each shard has " + replicas + " replicas, so add another coordinator before removing " + node);
         }
         return Balancer.balance(next.build(), replicas, isUp);
+    }
+
+    /** A leaving node that was down has come back, so it is not dead. */
+    static Directory awaitingTheLiving(Directory directory, Predicate<String> isUp) {
+        Directory.Builder next = directory.toBuilder();
+        for (Seat.Builder seat : next.getCoordinatorsBuilderList()) {
+            if (seat.getLeaving() && isAwaited(directory, seat.getNode(), isUp)) {
+                seat.setAwaited(true);
+            }
+        }
+        return next.build();
+    }
+
+    private static boolean isAwaited(Directory directory, String node, Predicate<String> isUp) {
+        return ClusterVersions.of(directory) >= AWAITS_LEAVERS_VERSION && isUp.test(node);
     }
 
     static Directory withReplicas(Directory directory, int replicas, Predicate<String> isUp) {

@@ -82,7 +82,7 @@ public final class StatusCommand implements Callable<Integer> {
                 + (status.failuresToSpare() == 0
                         ? "NO more failures"
                         : Terminal.count(status.failuresToSpare(), "more failure"))
-                + ".\n\n" + nodes + "\n\n" + PlaceTables.of(status);
+                + ".\n\n" + nodes + "\n\n" + awaitedLeavers(status) + PlaceTables.of(status);
         if (knowsNothing(status)) {
             return heading
                     + "It knows of no site, and cannot tell whether there is one until it reaches the catalog's leader.";
@@ -91,6 +91,14 @@ public final class StatusCommand implements Callable<Integer> {
                 ? heading + "There is no site yet; use 'rouse apply'."
                 : heading + "Site version " + status.siteVersion() + "\n" + buildings(status) + "\n\n"
                         + Versions.of(status) + notes(status);
+    }
+
+    private static String awaitedLeavers(Status status) {
+        return status.coordinators().stream()
+                .filter(node -> node.leaving() && !node.up())
+                .map(node -> node.name() + " stays listed while it may have the only copy of some records. Start it,"
+                        + " or give those up with 'rouse member remove " + node.name() + "'.\n\n")
+                .collect(Collectors.joining());
     }
 
     /** A building may have another number than the cluster's. One that is moving has members at both places. */
