@@ -24,3 +24,5 @@ A part names an event by its sample's number, so the device passes over numbers 
 **Still open.** An independent test lost an event with an hour to live, and a `never` event that occurred during the pause. No rule read them, and no alarm was raised. The cases `rejoin-drops-events:expiring` and `:in-the-pause` are expected to fail. After a forced recovery, such events also vanished with no `missed` where a rule of another building takes them. A `never` event in a pause now raises `overflow`, as `RestoredDevicesTest.aLastingEventThatOccursInAPauseIsNotLostInSilence` shows, but it is still lost.
 
 **Mended in 0.5.0.** Every event that a join or a pause drops [raises `overflow`](../radio/wipe-drops-logged-events.md), whatever its expiry. The two cases demanded that such an event could still be taken. They now demand that it is gone and that an alarm names its device, and the plain case that there is no such alarm.
+
+**Mended after 0.5.0.** An event that never expires and occurs in a pause goes into its bag, and is [kept like any other](../../decisions/replication/events-through-an-epoch.md). So is one that nobody has compared, and one whose device differs in something else. `compare` lists each as `waiting`, so `resume` needs `--yes`. The trend lacks an event of the pause, whose time it shows as a gap. `RestoredDevicesTest.aLastingEventThatOccursInAPauseIsKeptAndTakenOnce` and the case `:in-the-pause` now demand that it is taken once, with no alarm.

@@ -1249,7 +1249,7 @@ components:
                   type: object
                   properties:
                     device: {type: string}
-                    kind: {type: string, enum: [differs, blank, unheard, refuses, held]}
+                    kind: {type: string, enum: [differs, blank, unheard, refuses, held, waiting]}
                     point: {type: string, nullable: true}
                     stored: {type: string, nullable: true, description: "The store's value, as a rule would write it."}
     Transaction:

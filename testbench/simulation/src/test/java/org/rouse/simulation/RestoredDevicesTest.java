@@ -213,15 +213,125 @@ class RestoredDevicesTest {
         assertThat(shop.tuples("b2/notes")).hasSize(2);
     }
 
-    @Test
-    void aLastingEventThatOccursInAPauseIsNotLostInSilence() {
+    @ParameterizedTest
+    @ValueSource(strings = {"before", "never", "too soon"})
+    void aLastingEventThatOccursInAPauseIsKeptAndTakenOnce(String compared) {
         press();
         shop.await(shop.repairs().pause(List.of("b1"), "ann", "a drill"));
+        if (compared.equals("too soon")) {
+            assertThat(shop.findings()).containsExactly("b1/co2 WAITING press 7");
+        }
         shop.sample("b1/co2", "press", 8);
-        assertThat(shop.findings()).isEmpty();
+        shop.pass(5);
+        shop.restartLeaderOf("b1");
+        if (compared.equals("before")) {
+            assertThat(shop.findings()).containsExactly("b1/co2 WAITING press 7", "b1/co2 WAITING press 8");
+        }
+        resumeUnasked();
+
+        assertTakenOnce(7, 8);
+        assertThat(shop.alarms("b1")).doesNotContain("overflow");
+    }
+
+    /** restore-drops-waiting-events-in-silence */
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void aWaitingEventOutlastsARestoreAndIsTakenOnce(boolean lost, boolean compares) {
+        press();
+        byte[] backup = shop.backUp();
+        if (lost) {
+            shop.loseCoordinators(Action.WIPE);
+        }
+        shop.restore(backup);
+        if (compares) {
+            assertThat(shop.findings()).containsExactly("b1/co2 WAITING press 7");
+        }
+        resumeUnasked();
+
+        assertTakenOnce(7);
+        assertThat(shop.alarms("b1")).doesNotContain("overflow");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreBringsBackNoEventThatWasTakenAfterItsBackup(boolean lost) {
+        press();
+        shop.sample("b1/co2", "press", 8);
+        byte[] backup = shop.backUp();
+        shop.commit("get b1/co2 (\"press\", 7)");
+        shop.pass(5);
+        if (lost) {
+            shop.loseCoordinators(Action.WIPE);
+        }
+        shop.restore(backup);
         shop.resume();
 
+        assertTakenOnce(8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"never,false", "never,true", "3600,true"})
+    void anEventThatOnlyALostClusterKnewOfIsNotLostInSilence(String expires, boolean compares) {
+        SiteFiles withButton = withButton(expires);
+        shop.apply(withButton);
+        shop.reinstall(withButton, "b1/co2");
+        byte[] backup = shop.backUp();
+        shop.sample("b1/co2", "press", 7);
+        shop.pass(10);
+        shop.loseCoordinators(Action.WIPE);
+        shop.restore(backup);
+        if (compares) {
+            assertThat(shop.findings()).containsExactly("b1/co2 DIFFERS");
+        }
+        resumeUnasked();
+
         assertThat(shop.alarms("b1")).contains("overflow");
+    }
+
+    @Test
+    void aRuleServesTheEventsOfBeforeAndDuringARestoreOnceEach() {
+        press();
+        SortedMap<String, String> texts = new TreeMap<>(withButton("never").files());
+        texts.put("rules/dispatch.rules", """
+                bag b1/porters
+                rule dispatch
+                when
+                  get b1/co2 ("press", ?what)
+                  get b1/porters (_)
+                do
+                  put b1/notes (?what)
+                end
+                """);
+        shop.apply(new SiteFiles(texts));
+        shop.commit("put b1/porters (1); put b1/porters (2); put b1/porters (3)");
+        shop.pass(10);
+        shop.restore(shop.backUp());
+        shop.sample("b1/co2", "press", 8);
+        shop.sample("b1/co2", "press", 9);
+        shop.sample("b1/co2", "press", 10);
+        shop.pass(10);
+        shop.resume();
+        assertThat(shop.tuples("b1/notes")).containsExactly("(7)", "(8)", "(9)");
+
+        shop.restore(shop.backUp());
+        shop.resume();
+        shop.commit("put b1/porters (4); put b1/porters (5)");
+        shop.pass(10);
+
+        assertThat(shop.tuples("b1/notes")).containsExactly("(7)", "(8)", "(9)", "(10)");
+    }
+
+    /** With no device in reach, so that no comparison has an answer before the resumption. */
+    private void resumeUnasked() {
+        shop.withoutGateways(shop::resume);
+        shop.pass(60);
+    }
+
+    private void assertTakenOnce(int... presses) {
+        for (int press : presses) {
+            shop.commit("get b1/co2 (\"press\", " + press + ")");
+        }
+        shop.commit("none b1/co2 (\"press\", _); put b1/notes (1)");
     }
 
     /** wipe-drops-logged-events */
@@ -406,7 +516,7 @@ class RestoredDevicesTest {
     void anEventThatNobodyHasTakenOutlastsAPauseAndIsTakenOnce(boolean failsOver) {
         press();
         shop.await(shop.repairs().pause(List.of("b1"), "ann", "a drill"));
-        assertThat(shop.findings()).isEmpty();
+        assertThat(shop.findings()).containsExactly("b1/co2 WAITING press 7");
         if (failsOver) {
             shop.restartLeaderOf("b1");
         }
@@ -441,11 +551,15 @@ class RestoredDevicesTest {
     }
 
     private SiteFiles withButton() {
+        return withButton("never");
+    }
+
+    private SiteFiles withButton(String expires) {
         String points = requireNonNull(shop.files().files().get(SiteFiles.POINTS));
         return shop.edited(
                 points,
                 points.replace("\n", ",\n").replace("momentary,", "momentary,expires_s")
-                        + "b1/co2,press,event,number,,,never\n");
+                        + "b1/co2,press,event,number,,," + expires + "\n");
     }
 
     private void press() {

@@ -68,6 +68,33 @@ class SequenceEditsTest {
         }
     }
 
+    /** restore-runs-a-loop-again */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoopRunsOnceAPeriodThroughARestore(boolean intoANewCluster) throws IOException {
+        Workshop shop = new Workshop(folder);
+        shop.pass(300);
+        shop.apply(shop.edited(PLACE, "rule dose; every 10m; do\n  put b1/notes (1)\nend\n" + PLACE));
+        byte[] older = shop.backUp();
+        for (int before = shop.tuples("b1/notes").size();
+                shop.tuples("b1/notes").size() == before; ) {
+            shop.pass(10);
+        }
+        byte[] newer = shop.backUp();
+        if (intoANewCluster) {
+            shop.loseCoordinators(Fault.Action.WIPE);
+        }
+        shop.restore(intoANewCluster ? newer : older);
+        int doses = shop.tuples("b1/notes").size();
+        shop.resume();
+        shop.restartLeaderOf("b1");
+        shop.pass(300);
+        assertThat(shop.tuples("b1/notes")).hasSize(doses);
+
+        shop.pass(900);
+        assertThat(shop.tuples("b1/notes")).hasSizeGreaterThan(doses);
+    }
+
     @Test
     void aReadingFiresARuleAgainIfItsActionsNameItAndNotIfTheyNameAnUnchangedLet() throws IOException {
         Workshop shop = new Workshop(folder);

@@ -17,10 +17,13 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.rules.matching.Bags;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.proto.EventCheck;
+import org.rouse.shard.proto.EventDate;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.HeardInPause;
 import org.rouse.shard.proto.Sampled;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.LastingEvents;
 import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
 import org.rouse.tuples.Pattern;
@@ -28,7 +31,7 @@ import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 
 /**
- * A paused shard's bags as they would be if it took in what its devices say. An event shows for an instant, as the new epoch drops it.
+ * A paused shard's bags as they would be if it took in what its devices say. An event that expires shows for an instant, as the new epoch drops it. One that never does goes into its bag.
  * The newest readings are noted in the log for the next leader, since a device does not repeat what has been acknowledged, and
  * for the buildings that follow its bag.
  */
@@ -86,6 +89,13 @@ final class UnloggedBags implements Bags {
 
         @Nullable
         Entry event;
+
+        /** An event that the next note is to put into its bag. */
+        @Nullable
+        Entry lasting;
+
+        @Nullable
+        EventDate lastingDate;
     }
 
     UnloggedBags(
@@ -168,7 +178,7 @@ final class UnloggedBags implements Bags {
         }
     }
 
-    /** A pause drops every event, and the device will not repeat its own news of those that it had no room for. */
+    /** The device will not repeat an event that the pause drops, nor its own news of those that it had no room for. */
     private void raiseOverflow(String device) {
         context.log()
                 .record(Fact.newBuilder()
@@ -210,6 +220,13 @@ final class UnloggedBags implements Bags {
         if (takenUs != null) {
             noted.setTakenSteadyUs(takenUs);
         }
+        if (said.lasting != null) {
+            noted.setLastingEvent(Protos.data(said.lasting));
+            said.lasting = null;
+            if (said.lastingDate != null) {
+                noted.setEventDate(said.lastingDate);
+            }
+        }
         Map<Long, Sampled> inOrder = said.forLimits.headMap(said.heardUpTo, true);
         noted.addAllForLimits(inOrder.values());
         inOrder.clear();
@@ -237,6 +254,9 @@ final class UnloggedBags implements Bags {
                         DeviceTupleIds.sampled(state.incarnation(), state.loggedSample() + sample.getNumber()),
                         Tuple.point(point.getName(), Protos.value(sample.getValue())))
                 : null;
+        if (entry != null && LastingEvents.areOf(point) && keep(device, said, sample, entry.tuple(), takenUs)) {
+            return;
+        }
         if (point.getRole() == PointSpec.Role.EVENT) {
             if (entry != null) {
                 raiseOverflow(device.getName());
@@ -256,6 +276,29 @@ final class UnloggedBags implements Bags {
                 onChange.accept(device.getName(), takenUs);
             }
         }
+    }
+
+    /** False if the device could not be given the event back. One that a power cut has followed has no sure date. */
+    private boolean keep(DeviceSpec device, Said said, Sample sample, Tuple tuple, @Nullable Long takenUs) {
+        EventCheck check = context.state().device(device.getName()).eventCheck();
+        if (check == null || check.getIncarnation() != said.incarnation) {
+            return false;
+        }
+        Entry event = new Entry(DeviceTupleIds.sampled(said.incarnation, sample.getNumber()), tuple);
+        if (LastingEvents.of(context.state(), device).stream().anyMatch(kept -> kept.id() == event.id())) {
+            return true;
+        }
+        if (!LastingEvents.canBeGivenBack(context.state(), device, List.of(event))) {
+            return false;
+        }
+        said.lasting = event;
+        said.lastingDate = takenUs == null || !sample.hasAgeMs()
+                ? null
+                : EventDate.newBuilder()
+                        .setLikelySteadyUs(takenUs - Integer.toUnsignedLong(sample.getMadeEarlierMs()) * 1_000)
+                        .setDoubtUs(Math.max(sample.getMayBeOlderMs(), sample.getUnsureMs()) * 1_000L)
+                        .build();
+        return true;
     }
 
     /** A reading whose age a power cut has lost counts from now. */

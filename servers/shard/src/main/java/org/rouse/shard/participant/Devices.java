@@ -277,18 +277,19 @@ public final class Devices implements Cells.Listener {
 
     private void removeEventsThatNoSnapshotCarries(DeviceSpec device) {
         String name = device.getName();
-        List<Entry> lasting = LastingEvents.of(context.state(), device);
-        boolean resumes = context.state().device(name).beforeResume() != null;
-        boolean keeps = resumes && LastingEvents.outlastAResume(context.state(), device);
+        List<Entry> kept = LastingEvents.outlastingAResume(context.state(), device);
         // Those whose time is up are no loss.
         expiry.expire(name, context.steadyUs());
         List<Tuple> lost = new ArrayList<>();
         for (Entry entry : context.state().shardBags().entries(name)) {
-            if (context.plan().role(name, entry.tuple()) == PointSpec.Role.EVENT
-                    && !(keeps && lasting.contains(entry))) {
+            if (context.plan().role(name, entry.tuple()) == PointSpec.Role.EVENT && !kept.contains(entry)) {
                 expiry.removeEvent(name, entry.id());
                 lost.add(entry.tuple());
             }
+        }
+        String unlisted = LastingEvents.unlistedLoss(context.state(), device);
+        if (unlisted != null) {
+            raise("overflow", name, unlisted);
         }
         if (!lost.isEmpty()) {
             raise("overflow", name, LastingEvents.lossOf(lost));

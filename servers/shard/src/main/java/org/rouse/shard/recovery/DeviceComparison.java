@@ -1,6 +1,7 @@
 package org.rouse.shard.recovery;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -28,9 +29,11 @@ import org.rouse.messages.proto.Vote;
 import org.rouse.shard.cells.Cells;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.proto.Compared;
+import org.rouse.shard.proto.EventCheck;
 import org.rouse.shard.proto.Fact;
 import org.rouse.shard.proto.Numbered;
 import org.rouse.shard.state.ActuatorHolds;
+import org.rouse.shard.state.DeviceState;
 import org.rouse.shard.state.LastingEvents;
 import org.rouse.shard.state.Plan;
 import org.rouse.tuples.DeviceTupleIds;
@@ -38,7 +41,7 @@ import org.rouse.tuples.Entry;
 import org.rouse.tuples.HoldTerms;
 
 /**
- * Asks the devices of a paused shard whether their actuators and slots have the values and holds that the store says, and whether they have its lasting events. Each question is a part
+ * Asks the devices of a paused shard whether their actuators and slots have the values and holds that the store says, and whether they have its lasting events and no others. Each question is a part
  * that is never committed, so nothing moves, and a device answers it in whatever incarnation it has.
  * A question ends all of its device's earlier parts, so it waits until they have been applied.
  */
@@ -55,15 +58,24 @@ final class DeviceComparison {
     private int agreeing;
     private int waiting;
 
-    /** Whether {@code op} is met once these tuples of a slot have been taken. */
-    private record Question(List<ValueData> taken, DeviceOp op) {
+    /** Whether {@code op} is met once these tuples of its point have been taken. */
+    private record Question(List<DeviceOp> taken, DeviceOp op) {
         Question(DeviceOp op) {
             this(List.of(), op);
         }
 
+        Question sparing(long event) {
+            return new Question(
+                    taken.stream().filter(get -> get.getEvent() != event).toList(), op);
+        }
+
         Stream<DeviceOp> ops() {
-            DeviceOp.Builder get = DeviceOp.newBuilder().setVerb(Verb.GET).setPoint(op.getPoint());
-            return Stream.concat(taken.stream().map(value -> get.setValue(value).build()), Stream.of(op));
+            return Stream.concat(
+                    taken.stream().map(get -> get.toBuilder()
+                            .setVerb(Verb.GET)
+                            .setPoint(op.getPoint())
+                            .build()),
+                    Stream.of(op));
         }
     }
 
@@ -75,6 +87,12 @@ final class DeviceComparison {
 
         long untilUs;
         boolean agrees = true;
+
+        /** In another incarnation, an event's number may be another event's. */
+        boolean isInTheBagsIncarnation = true;
+
+        boolean hasOtherEvents;
+        final List<Entry> foundEvents = new ArrayList<>();
 
         Inquiry(DeviceSpec device, ArrayDeque<Question> questions) {
             this.device = device;
@@ -139,10 +157,12 @@ final class DeviceComparison {
         if (item.hasJoin()) {
             giveUp(inquiry, Finding.Kind.BLANK);
         } else if (item.hasVote() && isAsking(device, item.getVote().getNumber())) {
-            // In another incarnation, an event's number may be another event's.
-            inquiry.agrees &= item.getIncarnation()
-                            == context.state().device(device.getName()).incarnation()
-                    || lastingEvents(device).isEmpty();
+            DeviceState state = context.state().device(device.getName());
+            EventCheck check = state.eventCheck();
+            inquiry.isInTheBagsIncarnation &=
+                    item.getIncarnation() == (check == null ? state.incarnation() : check.getIncarnation());
+            inquiry.agrees &=
+                    inquiry.isInTheBagsIncarnation || lastingEvents(device).isEmpty();
             answered(inquiry, item.getVote().getAnswer());
         }
     }
@@ -185,7 +205,12 @@ final class DeviceComparison {
                         .build()));
             }
             if (stored.isEmpty() || role == PointSpec.Role.SLOT) {
-                questions.add(new Question(stored, none));
+                questions.add(new Question(
+                        stored.stream()
+                                .map(value ->
+                                        DeviceOp.newBuilder().setValue(value).build())
+                                .toList(),
+                        none));
             }
             if (role == PointSpec.Role.ACTUATOR) {
                 questions.add(new Question(DeviceOp.newBuilder()
@@ -200,7 +225,46 @@ final class DeviceComparison {
                     .setEvent(DeviceTupleIds.sampleNumber(event.id()))
                     .build()));
         }
+        EventCheck check = context.state().device(device.getName()).eventCheck();
+        for (int index = 0; check != null && index < device.getPointsCount(); index++) {
+            askForOtherEvents(device, index, check.getLogInDoubt(), questions);
+        }
         return questions;
+    }
+
+    /** A join tells of the expiring events in the bag, and a pause of those that it hears. Only a log in doubt can lack any more. */
+    private void askForOtherEvents(DeviceSpec device, int index, boolean isLogInDoubt, ArrayDeque<Question> questions) {
+        PointSpec point = device.getPoints(index);
+        if (point.getRole() != PointSpec.Role.EVENT) {
+            return;
+        }
+        List<DeviceOp> stored = context.state().shardBags().entries(device.getName()).stream()
+                .filter(entry -> Plan.pointIndex(device, entry.tuple().get(0)) == index)
+                .map(entry -> DeviceOp.newBuilder()
+                        .setEvent(DeviceTupleIds.sampleNumber(entry.id()))
+                        .build())
+                .toList();
+        if (LastingEvents.areOf(point) || (isLogInDoubt && stored.isEmpty())) {
+            questions.add(new Question(
+                    stored,
+                    DeviceOp.newBuilder().setPoint(index).setVerb(Verb.NONE).build()));
+        }
+    }
+
+    private Stream<Entry> eventsNamed(DeviceSpec device, DeviceOp question) {
+        return lastingEvents(device).stream()
+                .filter(event -> DeviceTupleIds.sampleNumber(event.id()) == question.getEvent()
+                        && Plan.pointIndex(device, event.tuple().get(0)) == question.getPoint());
+    }
+
+    private void find(Finding.Kind kind, DeviceSpec device, Entry event) {
+        findings.add(Finding.newBuilder()
+                .setDevice(device.getName())
+                .setKind(kind)
+                .setPoint(device.getPoints(Plan.pointIndex(device, event.tuple().get(0)))
+                        .getName())
+                .setStored(Protos.data(event.tuple().get(1)))
+                .build());
     }
 
     private List<Entry> lastingEvents(DeviceSpec device) {
@@ -296,21 +360,25 @@ final class DeviceComparison {
             // them.
             giveUp(inquiry, Finding.Kind.REFUSES);
             return;
+        } else if (point.getRole() == PointSpec.Role.EVENT && question.getEvent() != 0) {
+            eventsNamed(inquiry.device, question).forEach(inquiry.foundEvents::add);
         }
         if (inquiry.questions.isEmpty()) {
-            finish(inquiry);
+            finish(inquiry, true);
         } else {
             ask(inquiry);
         }
     }
 
-    /** Takes the answer to whether a slot has just the stored tuples. False if it says nothing of that. */
+    /** Takes the answer to whether a point has just the stored tuples. False if it says nothing of that. */
     private boolean counted(Inquiry inquiry, Question question, Vote.Answer answer) {
         if (question.op.getVerb() == Verb.RD) {
             return answer == Vote.Answer.NOK;
         }
         if (answer == Vote.Answer.NOK) {
             inquiry.agrees = false;
+            inquiry.hasOtherEvents |=
+                    inquiry.device.getPoints(question.op.getPoint()).getRole() == PointSpec.Role.EVENT;
             findings.add(Finding.newBuilder()
                     .setDevice(inquiry.device.getName())
                     .setPoint(inquiry.device.getPoints(question.op.getPoint()).getName())
@@ -328,16 +396,14 @@ final class DeviceComparison {
     private void differs(Inquiry inquiry, DeviceOp question) {
         PointSpec point = inquiry.device.getPoints(question.getPoint());
         ValueData asked = question.getCondition().getOperand();
-        if (point.getRole() == PointSpec.Role.EVENT) {
+        if (point.getRole() == PointSpec.Role.EVENT && question.getEvent() != 0) {
             inquiry.agrees = false;
-            lastingEvents(inquiry.device).stream()
-                    .filter(event -> DeviceTupleIds.sampleNumber(event.id()) == question.getEvent()
-                            && Plan.pointIndex(inquiry.device, event.tuple().get(0)) == question.getPoint())
-                    .forEach(event -> findings.add(Finding.newBuilder()
-                            .setDevice(inquiry.device.getName())
-                            .setPoint(point.getName())
-                            .setStored(Protos.data(event.tuple().get(1)))
-                            .build()));
+            eventsNamed(inquiry.device, question).forEach(event -> find(Finding.Kind.DIFFERS, inquiry.device, event));
+            // The question for other events must not try to take this one.
+            List<Question> rest = List.copyOf(inquiry.questions);
+            inquiry.questions.clear();
+            rest.forEach(later -> inquiry.questions.add(
+                    later.op.getPoint() == question.getPoint() ? later.sparing(question.getEvent()) : later));
         } else if (question.getEvent() != 0) {
             inquiry.agrees = false;
             findHeld(inquiry.device.getName(), point.getName());
@@ -348,6 +414,7 @@ final class DeviceComparison {
             inquiry.questions.addFirst(new Question(atRest.build()));
         } else {
             inquiry.agrees = false;
+            inquiry.hasOtherEvents |= point.getRole() == PointSpec.Role.EVENT;
             inquiry.questions.removeIf(later -> !later.taken.isEmpty() && later.op.getPoint() == question.getPoint());
             Finding.Builder finding =
                     Finding.newBuilder().setDevice(inquiry.device.getName()).setPoint(point.getName());
@@ -369,10 +436,10 @@ final class DeviceComparison {
                 .setDevice(inquiry.device.getName())
                 .setKind(kind)
                 .build());
-        finish(inquiry);
+        finish(inquiry, false);
     }
 
-    private void finish(Inquiry inquiry) {
+    private void finish(Inquiry inquiry, boolean hasAnswered) {
         if (inquiry.number > 0) {
             ShardItem.Builder release = ShardItem.newBuilder().setRelease(inquiry.number);
             context.log().afterCommit(() -> cells.send(inquiry.device, release));
@@ -383,15 +450,35 @@ final class DeviceComparison {
         List<String> cutShort = briefHolds(name);
         cutShort.forEach(point -> findHeld(name, point));
         agreeing += inquiry.agrees && cutShort.isEmpty() ? 1 : 0;
+        EventCheck check = context.state().device(name).eventCheck();
         if (context.plan().interlocks().names(name)
+                || check != null
                 || !lastingEvents(inquiry.device).isEmpty()) {
             boolean keepsItsHolds = context.state().epoch().droppedHolds().stream()
                     .noneMatch(hold -> hold.getBag().equals(name));
-            context.log()
-                    .record(Fact.newBuilder()
-                            .setCompared(
-                                    Compared.newBuilder().setDevice(name).setAgrees(inquiry.agrees && keepsItsHolds)));
+            Compared.Builder compared =
+                    Compared.newBuilder().setDevice(name).setAgrees(inquiry.agrees && keepsItsHolds);
+            if (check != null) {
+                compared.setEvents(hasAnswered ? withEventsFound(inquiry, check) : check);
+            }
+            context.log().record(Fact.newBuilder().setCompared(compared));
         }
         startNext(inquiry.device.getCell());
+    }
+
+    private EventCheck withEventsFound(Inquiry inquiry, EventCheck before) {
+        EventCheck.Builder check =
+                before.toBuilder().setAnswered(true).clearFound().setHasOthers(inquiry.hasOtherEvents);
+        boolean willAct = LastingEvents.canBeGivenBack(context.state(), inquiry.device, List.of());
+        for (Entry event : inquiry.foundEvents) {
+            if (inquiry.isInTheBagsIncarnation) {
+                check.addFound(event.id());
+            }
+            find(
+                    willAct && inquiry.isInTheBagsIncarnation ? Finding.Kind.WAITING : Finding.Kind.DIFFERS,
+                    inquiry.device,
+                    event);
+        }
+        return check.build();
     }
 }

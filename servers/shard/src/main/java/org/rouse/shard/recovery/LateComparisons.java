@@ -14,10 +14,11 @@ import org.rouse.shard.cells.Cells;
 import org.rouse.shard.interlock.JoinOrder;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.DeviceState;
+import org.rouse.shard.state.LastingEvents;
 
 /**
  * Compares, after a resume, the devices that were not found to agree with the store and whose interlocks allow no order of joins. One that
- * agrees moves nothing as it joins, so it can go first.
+ * agrees moves nothing as it joins, so it can go first. So it does those whose lasting events have yet to be looked for.
  *
  * <pre>
  * held back --heard--> asked --it answers, or the others no longer need it--> told to join
@@ -96,12 +97,13 @@ final class LateComparisons {
 
     private boolean needsComparing(String name) {
         DeviceState device = context.state().device(name);
+        DeviceSpec spec = context.plan().devices().get(name);
         return device.mustJoin()
-                && device.mayDiffer()
                 && device.beforeResume() != null
                 && device.pendingCount() == 0
                 && !context.isPaused()
                 && !answered.contains(name)
-                && joinOrder.waitsForItself(name);
+                && ((device.mayDiffer() && joinOrder.waitsForItself(name))
+                        || (spec != null && LastingEvents.awaitAComparison(context.state(), spec)));
     }
 }

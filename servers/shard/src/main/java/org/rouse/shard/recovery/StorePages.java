@@ -156,7 +156,7 @@ public final class StorePages {
             context.log()
                     .record(Fact.newBuilder()
                             .setMending(Mending.newBuilder()
-                                    .setSteadyUs(order.hasOweLoad() ? context.steadyUs() : 0)
+                                    .setSteadyUs(context.steadyUs())
                                     .setEmptiesClock(order.getOweLoad()
                                             && context.plan().rules().isEmpty())
                                     .setOrder(order.hasLoadPage() ? withPendingSettled(order) : order)));

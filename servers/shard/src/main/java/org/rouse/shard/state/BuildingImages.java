@@ -34,6 +34,7 @@ final class BuildingImages {
         state.serviceMarks.saveTo(oversight, steadyUs);
         AlarmBackups.save(state, oversight, steadyUs);
         state.rules.all().forEach(rule -> rule.saveWaits(oversight, steadyUs));
+        LoopRests.save(state, oversight, steadyUs);
         DroppedOutputs.writeTo(state, oversight);
         state.shardBags.entries(state.plan.health()).stream()
                 .filter(entry -> !UnknownHealth.isOne(entry))
@@ -84,7 +85,9 @@ final class BuildingImages {
             device.setNameplate(state.device(name).fitting.getNameplate());
         }
         for (Entry entry : state.shardBags.entries(name)) {
-            if (state.plan.role(name, entry.tuple()) != PointSpec.Role.EVENT) {
+            if (state.plan.role(name, entry.tuple()) != PointSpec.Role.EVENT
+                    || (state.factVersion >= LastingEvents.CHECKED_VERSION
+                            && LastingEvents.isOne(state, spec, entry))) {
                 device.addEntries(Protos.data(entry));
             }
         }

@@ -15,6 +15,7 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.messages.proto.Skipped;
 import org.rouse.messages.proto.TxnId;
+import org.rouse.shard.proto.Compared;
 import org.rouse.shard.proto.EventDate;
 import org.rouse.shard.proto.Expired;
 import org.rouse.shard.proto.Fitting;
@@ -54,6 +55,7 @@ final class DeviceFacts {
         passALostCluster(state, name, device);
         device.mustJoin = false;
         device.mayDiffer = false;
+        device.eventCheck = null;
         state.heard.forget(name);
         device.nonce = joined.getNonce();
         device.marked = joined.getMarked();
@@ -88,6 +90,14 @@ final class DeviceFacts {
             Epoch floors = new Epoch(served.getInheritedIn(), 0, null);
             device.incarnation = Math.max(device.incarnation, floors.leastIncarnation());
             device.nextNumber = Math.max(device.nextNumber, floors.leastPartNumber());
+        }
+    }
+
+    static void compare(ShardState state, Compared compared) {
+        DeviceState device = state.device(compared.getDevice());
+        device.mayDiffer = !compared.getAgrees();
+        if (compared.hasEvents()) {
+            device.eventCheck = compared.getEvents();
         }
     }
 
@@ -235,7 +245,7 @@ final class DeviceFacts {
                 .build();
     }
 
-    private static void addEvent(ShardState state, String name, Entry event, EventDate date) {
+    static void addEvent(ShardState state, String name, Entry event, EventDate date) {
         boolean isStored = state.factVersion >= EventDates.FIRST_VERSION;
         if (isStored) {
             state.shardBags.feed().dateEvent(date);

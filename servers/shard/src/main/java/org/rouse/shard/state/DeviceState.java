@@ -18,6 +18,7 @@ import org.rouse.messages.proto.Sample;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.proto.Booked;
 import org.rouse.shard.proto.DeviceImage;
+import org.rouse.shard.proto.EventCheck;
 import org.rouse.shard.proto.Fitting;
 import org.rouse.shard.proto.HeardInPause;
 import org.rouse.shard.proto.Holding;
@@ -50,6 +51,9 @@ public final class DeviceState {
 
     @Nullable
     HeardInPause beforeResume;
+
+    @Nullable
+    EventCheck eventCheck;
 
     /** Without the device's name, which may change. */
     Leased leased = Leased.getDefaultInstance();
@@ -119,6 +123,7 @@ public final class DeviceState {
         overflows = other.overflows;
         heardInPause = other.heardInPause;
         beforeResume = other.beforeResume;
+        eventCheck = other.eventCheck;
         leased = other.leased;
         booked = other.booked;
         outageUs = other.outageUs;
@@ -154,6 +159,7 @@ public final class DeviceState {
         quietSinceUs = image.getQuietSinceSteadyUs();
         overflows = image.getOverflows();
         heardInPause = image.hasHeardInPause() ? image.getHeardInPause() : null;
+        eventCheck = image.hasEventCheck() ? image.getEventCheck() : null;
         beforeResume = image.hasBeforeResume() ? image.getBeforeResume() : null;
         leased = image.getLeased();
         booked = image.hasBooked() ? image.getBooked() : null;
@@ -207,6 +213,9 @@ public final class DeviceState {
         }
         if (booked != null) {
             image.setBooked(booked);
+        }
+        if (eventCheck != null) {
+            image.setEventCheck(eventCheck);
         }
         if (beforeResume != null) {
             image.setBeforeResume(beforeResume);
@@ -386,6 +395,11 @@ public final class DeviceState {
     /** Null unless it has yet to join again after a pause. */
     public @Nullable HeardInPause beforeResume() {
         return beforeResume;
+    }
+
+    /** Null unless it has events and has yet to join an epoch that began at cluster version 7 or later. */
+    public @Nullable EventCheck eventCheck() {
+        return eventCheck;
     }
 
     /** An overflow that follows the boot of a join tells of events which the device dropped when it became blank. */

@@ -51,10 +51,22 @@ public final class HeardBags {
 
     void hear(HeardInPause heard) {
         List<HeardInPause.Sensor> before = sensors(heard.getDevice());
-        state.device(heard.getDevice()).heardInPause =
-                heard.toBuilder().clearForLimits().clearTakenSteadyUs().build();
+        state.device(heard.getDevice()).heardInPause = heard.toBuilder()
+                .clearForLimits()
+                .clearTakenSteadyUs()
+                .clearLastingEvent()
+                .clearEventDate()
+                .build();
         if (heard.hasTakenSteadyUs()) {
             state.shardBags.feed().dateFact(heard.getTakenSteadyUs());
+        }
+        if (heard.hasLastingEvent()) {
+            Entry event = Protos.entry(heard.getLastingEvent());
+            if (heard.hasEventDate()) {
+                DeviceFacts.addEvent(state, heard.getDevice(), event, heard.getEventDate());
+            } else {
+                state.shardBags.add(heard.getDevice(), event);
+            }
         }
         if (!before.equals(sensors(heard.getDevice()))) {
             unfed.add(heard.getDevice());

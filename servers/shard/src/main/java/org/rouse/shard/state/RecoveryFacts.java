@@ -24,6 +24,9 @@ final class RecoveryFacts {
 
     static void mend(ShardState state, Mending mending) {
         if (mending.getOrder().hasLoadPage()) {
+            if (mending.getOrder().getLoadPage().getNumber() == 0) {
+                LoopRests.keepOwn(state, mending.getSteadyUs());
+            }
             load(state, mending.getOrder().getLoadPage());
             return;
         }
@@ -56,6 +59,10 @@ final class RecoveryFacts {
                             .addAllDroppedHolds(epoch.droppedHolds())
                             .build());
             begin(state, epoch);
+            state.plan
+                    .devices()
+                    .values()
+                    .forEach(device -> LastingEvents.doubt(state, device, mending.getLiftsAlarmIds()));
         } else if (mending.getOrder().hasLoad()) {
             List<Op> held = new ArrayList<>(epoch.droppedHolds());
             state.roll().forEach(device -> device.holds().stream()
@@ -232,14 +239,19 @@ final class RecoveryFacts {
         stages.restore(state, steadyUs, pause == null ? 0 : pause.getSinceWallUs());
         state.parcels.setReceipts(image.getReceiptsList());
         state.rules.restore(image, state.plan, steadyUs, state.factVersion);
+        LoopRests.restore(state, image.getOversight(), steadyUs);
     }
 
     private static void load(ShardState state, String name, BuildingImage.Device image, long steadyUs) {
         DeviceState device = state.device(name);
+        // A shard that has seen this incarnation knows better than the backup which events still wait.
+        boolean keepsEvents = state.factVersion >= LastingEvents.CHECKED_VERSION;
+        boolean takesEvents = keepsEvents && device.incarnation < image.getIncarnation();
         // A backup does not say which join a later incarnation was given to.
         device.marked &= device.incarnation >= image.getIncarnation();
         device.incarnation = Math.max(device.incarnation, image.getIncarnation());
-        device.expiries.clear();
+        device.eventCheck = takesEvents ? null : device.eventCheck;
+        LastingEvents.doubt(state, requireNonNull(state.plan.devices().get(name)), true);
         device.mayDiffer = state.factVersion >= 4;
         ResumedSensors.restored(state, name);
         device.outputs = LoggedOutput.restore(List.of(), image.getSafetyCommandsList());
@@ -256,10 +268,15 @@ final class RecoveryFacts {
                             .build());
         }
         image.getHoldsList().forEach(hold -> DeviceFacts.hold(state, hold, steadyUs));
-        state.shardBags.reset(name);
+        if (keepsEvents && !takesEvents) {
+            state.shardBags.resetButFor(name, entry -> state.plan.role(name, entry.tuple()) == PointSpec.Role.EVENT);
+        } else {
+            device.expiries.clear();
+            state.shardBags.reset(name);
+        }
         for (EntryData entry : image.getEntriesList()) {
             PointSpec.Role role = state.plan.role(name, Protos.tuple(entry.getTuple()));
-            if (role != null && role != PointSpec.Role.EVENT) {
+            if (role != null && (role != PointSpec.Role.EVENT || takesEvents)) {
                 state.shardBags.add(name, Protos.entry(entry));
             }
         }

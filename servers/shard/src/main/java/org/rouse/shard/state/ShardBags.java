@@ -185,6 +185,21 @@ public final class ShardBags implements Bags {
         changed.add(name);
     }
 
+    /** Empties it of all but these events, which keep their dates. */
+    void resetButFor(String name, Predicate<Entry> isKept) {
+        IndexedBag kept = new IndexedBag();
+        for (Entry entry : entries(name)) {
+            if (isKept.test(entry)) {
+                kept.add(entry);
+            } else if (exported.contains(name)) {
+                remove(name, entry.id());
+            }
+        }
+        bags.put(name, kept);
+        weighAgain();
+        changed.add(name);
+    }
+
     void add(String name, Entry entry) {
         add(name, bags.get(name), entry, true);
     }

@@ -130,9 +130,7 @@ public final class ShardState {
                 device(fact.getBooked().getDevice()).booked =
                         fact.getBooked().toBuilder().clearDevice().build();
             case CASCADED -> rules.note(fact.getCascaded());
-            case COMPARED ->
-                device(fact.getCompared().getDevice()).mayDiffer =
-                        !fact.getCompared().getAgrees();
+            case COMPARED -> DeviceFacts.compare(this, fact.getCompared());
             case RECALLED -> DeviceFacts.recall(this, fact.getRecalled());
             case LOOKED_BACK -> rules.note(fact.getLookedBack());
             case HELD_UP -> rules.note(fact.getHeldUp());

@@ -46,8 +46,11 @@ public final class ResumeCommand implements Callable<Integer> {
                 yes ? maintenance.compare(building, false) : Comparisons.await(maintenance, building, true, output);
         if (!yes && paused.stream().anyMatch(one -> !one.findings().isEmpty())) {
             output.progress(Comparisons.findings(paused).stripTrailing());
-            throw Exit.failed("nothing was resumed. These devices would be set to what the store says; add --yes"
-                    + " if they may be");
+            throw Exit.failed("nothing was resumed. These devices would be set to what the store says"
+                    + (paused.stream().flatMap(one -> one.findings().stream()).anyMatch(found -> "waiting"
+                                    .equals(found.kind()))
+                            ? ", and rules would act on the waiting events; add --yes if they may"
+                            : "; add --yes if they may be"));
         }
         List<String> resumed = ParallelRequests.map(paused, one -> {
             maintenance.resume(one);
