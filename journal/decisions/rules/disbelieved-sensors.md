@@ -8,7 +8,7 @@ showed a hidden fire, a hidden leak and a false trend. A test of 24 cases over m
 | The device | Is treated like | By |
 |---|---|---|
 | says that it is faulty or overridden | a silent one | Its watermark stands still, and its return is a gap. |
-| is out of service | one with no valid reading | Its rules' view hides its readings, and its feed leaves them out. |
+| is out of service | one with no valid reading | Its rules' view hides its readings, and a tuple in its copies tells other buildings to. |
 
 No timer, early event or doubt needed a case of its own, and another building needs no new field.
 
@@ -24,4 +24,8 @@ No timer, early event or doubt needed a case of its own, and another building ne
 Hiding a reading could have silenced an alarm. A rule on smoke and a hood's status, with the hood's sensor out of service, used to be `blocked` in a fire.
 So `InService` records `may_have_missed` when another line completes such a match. A change of the out-of-service sensor itself records nothing.
 
-**Left.** A rule in another building gets no such record. A `none` on an out-of-service sensor matches and is refused, as for an invalid value.
+**A wrong first version.** Going out of service simply ended the match, and the feed left the readings out. `soak --plant` 9018 and 9024 then failed
+`once-a-match`: the sensor's return fired a rule again for a match that had never ended. Now a match that has fired lingers on such readings, until the
+rule matches without them. Other buildings need the readings for that, so they get them, with the mark.
+
+**Left.** A `none` on an out-of-service sensor matches and is refused, as for an invalid value.

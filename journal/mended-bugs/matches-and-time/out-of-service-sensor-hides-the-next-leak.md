@@ -6,8 +6,8 @@
 
 **Cause.** The sensor still answered, so its stuck reading kept the match up.
 
-**Fix.** [One place says how far a sensor counts](../../decisions/rules/disbelieved-sensors.md). Rules see no reading of such a device, and its building leaves them out of its feed.
+**Fix.** [One place says how far a sensor counts](../../decisions/rules/disbelieved-sensors.md). Rules see no reading of such a device, in any building.
 
-**Cost.** A rule that cannot do without the sensor has no match, where it was `blocked`. In the sensor's building it gets `may_have_missed` when its other lines come to be met. In another it gets nothing, since a copy does not say why a reading has gone.
+**Cost.** A rule that cannot do without the sensor has no match, where it was `blocked`. It gets `may_have_missed` when its other lines come to be met.
 
 **Test.** `DisbelievedSensorTest.anyRuleFiresPastOneThatIsOutOfService` and the two after it.

@@ -61,6 +61,23 @@ class DisbelievedSensorTest {
                 "given %s/leak-1 ('v', true) | expect firing of r".formatted(building));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void itsReturnDoesNotFireAMatchAgain(String building) throws IOException {
+        play(
+                EITHER.formatted(building),
+                FIRST_TRIPS.formatted(building, building, "out-of-service"),
+                "given %s/leak-1 is in-service | expect no firing of r for 1m".formatted(building));
+    }
+
+    @Test
+    void aRuleInAnotherBuildingThatCannotDoWithoutItCallsAPersonToo() throws IOException {
+        play(
+                "priority safety; when; rd a/leak-1 ('v', true); rd b/leak-1 ('v', false); do; put a/valve ('v', 0)",
+                "given b/leak-1 is out-of-service | expect no alarm missed for 30s",
+                "given a/leak-1 ('v', true) | expect alarm missed");
+    }
+
     @Test
     void aRuleThatCannotDoWithoutItStillCallsAPerson() throws IOException {
         play(

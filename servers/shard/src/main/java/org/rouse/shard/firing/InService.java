@@ -1,8 +1,10 @@
 package org.rouse.shard.firing;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.rules.Line;
 import org.rouse.rules.matching.Alternatives;
 import org.rouse.rules.matching.Bags;
@@ -11,18 +13,26 @@ import org.rouse.rules.matching.Overlay;
 import org.rouse.shard.leading.LeaderContext;
 import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.SensorTrust;
+import org.rouse.tuples.DeviceTupleIds;
+import org.rouse.tuples.Entry;
+import org.rouse.tuples.Pattern;
 
 /**
- * Hides from one rule the readings of this building's devices that are out of service. Another building leaves its own out of their feed.
+ * Hides from one rule the readings of devices that are out of service, in any building. They begin no match, and hide no other sensor.
  *
- * <p>A rule that cannot do without such a reading has no match. So it goes on record if its other lines come to be met beside that.
+ * <p>A match that has fired <em>lingers</em> on such readings, or their devices' return would fire it again. It ends as soon as the rule
+ * matches without them. A rule that cannot do without one goes on record if its other lines come to be met beside that.
  */
 final class InService {
     private final Trigger trigger;
     private final LeaderContext context;
     private final List<String> indispensable;
-    private boolean wouldMatch;
-    private boolean isFirst = true;
+    private List<String> out = List.of();
+    private boolean lingers;
+    private boolean endsTheMatch;
+
+    /** Whether the lines were met at the last review, or would have been but for an indispensable device. */
+    private boolean wouldMatch = true;
 
     InService(Trigger trigger) {
         this.trigger = trigger;
@@ -35,31 +45,80 @@ final class InService {
     }
 
     Bags over(Bags bags) {
-        return Lists.any(trigger.watched, this::isOut) ? hiding(bags, List.of()) : bags;
+        return !lingers && Lists.any(trigger.watched, this::isOut) ? hiding(bags, List.of()) : bags;
     }
 
-    /** @param heard its bags with nothing hidden */
-    void follow(boolean matches, Supplier<Bags> heard) {
-        boolean before = wouldMatch || isFirst;
-        isFirst = false;
-        List<String> out = matches ? List.of() : Lists.only(indispensable, this::isOut);
-        wouldMatch = matches
-                || (!out.isEmpty()
-                        && Matcher.solve(trigger.rule.when(), Map.of(), hiding(heard.get(), out))
-                                instanceof Matcher.Solution);
-        if (wouldMatch && !before && !out.isEmpty() && !out.contains(trigger.changed)) {
-            String why = "its other lines are met, and " + String.join(", ", out) + " is out of service";
-            trigger.firings.failures.mayHaveMissed(trigger.rule, why, out, true);
+    /** Call it before each search for the match, with the rule's bags as they were heard. */
+    void follow(Supplier<Bags> heard) {
+        List<String> before = out;
+        boolean lingered = lingers;
+        out = Lists.any(trigger.watched, this::isOut) ? Lists.only(trigger.watched, this::isOut) : List.of();
+        lingers = false;
+        if (out.isEmpty()) {
+            return;
+        }
+        Bags bags = heard.get();
+        boolean matches = isMet(hiding(bags, List.of()));
+        lingers = !matches && trigger.logged().hasFired() && isMet(bags);
+        endsTheMatch |= matches && lingered && out.containsAll(before);
+
+        List<String> needed = Lists.only(indispensable, out::contains);
+        if (!matches && !lingers && !needed.isEmpty() && isMet(hiding(bags, needed))) {
+            if (!wouldMatch && !needed.contains(trigger.changed)) {
+                String why = "its other lines are met, and " + String.join(", ", needed) + " is out of service";
+                trigger.firings.failures.mayHaveMissed(trigger.rule, why, needed, true);
+            }
+            wouldMatch = true;
+        } else {
+            wouldMatch = matches || lingers;
         }
     }
 
+    /** Call it with the result of that search. */
+    void found(boolean matches) {
+        wouldMatch = out.isEmpty() ? matches : wouldMatch;
+    }
+
+    /** True once, when the match that stands is a new one, since the last only lingered. */
+    boolean takeEnd() {
+        boolean ends = endsTheMatch;
+        endsTheMatch = false;
+        return ends;
+    }
+
+    private boolean isMet(Bags bags) {
+        return Matcher.solve(trigger.rule.when(), Map.of(), bags) instanceof Matcher.Solution;
+    }
+
     private Bags hiding(Bags bags, List<String> shown) {
-        return (bag, pattern) -> isOut(bag) && !shown.contains(bag)
-                ? Overlay.only(bags.find(bag, pattern), entry -> !SensorTrust.isAReading(context.state(), bag, entry))
-                : bags.find(bag, pattern);
+        return new Bags() {
+            @Override
+            public Iterator<Entry> find(String bag, Pattern pattern) {
+                return sift(bag, bags.find(bag, pattern));
+            }
+
+            @Override
+            public Iterator<Entry> seek(Line.Seek line, Pattern pattern) {
+                return sift(line.bag(), bags.seek(line, pattern));
+            }
+
+            private Iterator<Entry> sift(String bag, Iterator<Entry> found) {
+                return isOut(bag) && !shown.contains(bag)
+                        ? Overlay.only(found, entry -> !isAReading(bag, entry))
+                        : found;
+            }
+        };
+    }
+
+    /** A plan does not tell another building's readings from its events. Those of a bag that the rule takes from are left alone. */
+    private boolean isAReading(String bag, Entry entry) {
+        return DeviceTupleIds.isSampled(entry.id())
+                && (context.plan().devices().containsKey(bag)
+                        ? context.plan().role(bag, entry.tuple()) == PointSpec.Role.SENSOR
+                        : !trigger.taken.contains(bag));
     }
 
     private boolean isOut(String bag) {
-        return trigger.firings.watermarks.isOutOfService(bag);
+        return trigger.firings.watermarks.isOutOfService(bag) || SensorTrust.isCopyOutOfService(context.state(), bag);
     }
 }

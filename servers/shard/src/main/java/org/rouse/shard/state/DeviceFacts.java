@@ -203,7 +203,7 @@ final class DeviceFacts {
                 DeviceTupleIds.sampled(device.incarnation, sample.getNumber()),
                 Tuple.point(point.getName(), Protos.value(sample.getValue())));
         if (point.getRole() == PointSpec.Role.SENSOR) {
-            state.shardBags.replace(name, entry, !state.heard.hidesReadings(name));
+            state.shardBags.replace(name, entry);
             if (sample.hasSkipped()) {
                 Skipped summary = sample.getSkipped();
                 device.skipped = new SkippedReadings(

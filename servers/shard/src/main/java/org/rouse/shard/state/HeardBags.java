@@ -17,7 +17,7 @@ import org.rouse.tuples.Value;
  * sets rules off: their firings still ask this shard, which refuses them until it resumes.
  *
  * <p>From a device's first reading in a pause until it has joined again, a copy differs from its bag. So each fact that changes either
- * ends by feeding the whole. A copy also lacks the readings of a device that is out of service.
+ * ends by feeding the whole. A copy also says whether its device is out of service.
  */
 public final class HeardBags {
     private final ShardState state;
@@ -40,8 +40,8 @@ public final class HeardBags {
                 }
             }
         }
-        if (hidesReadings(bag)) {
-            entries.removeIf(entry -> SensorTrust.isAReading(state, bag, entry));
+        if (state.factVersion >= SensorTrust.CLUSTER_VERSION && SensorTrust.isOutOfService(state, bag)) {
+            entries.add(SensorTrust.OUT_OF_SERVICE);
         }
         BagChange.Builder whole = BagChange.newBuilder()
                 .setBag(bag)
@@ -88,11 +88,6 @@ public final class HeardBags {
     /** What a copy should show has changed, though the bag has not. */
     void differs(String bag) {
         unfed.add(bag);
-    }
-
-    /** Whether the bag's readings are kept from its copies. */
-    boolean hidesReadings(String bag) {
-        return state.factVersion >= SensorTrust.CLUSTER_VERSION && SensorTrust.isOutOfService(state, bag);
     }
 
     void endFact() {

@@ -7,19 +7,25 @@ import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Sample;
 import org.rouse.rules.Fitness;
 import org.rouse.shard.proto.Sampled;
-import org.rouse.tuples.DeviceTupleIds;
 import org.rouse.tuples.Entry;
+import org.rouse.tuples.IndexedBag;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
 
 /**
  * How far a device's readings count for rules and trends. Both kinds of doubt concern the whole device, unlike a point that has no reading.
  *
  * <ul>
  *   <li>One that says it is faulty or overridden counts as silent. Its readings stay, its words vouch for none of them, and the time is a gap.
- *   <li>One that is out of service shows rules no reading, in any building. Its own bag keeps them, for the person who is mending it.
+ *   <li>One that is out of service shows rules no reading, in any building. Its bag and the copies of that keep them.
  * </ul>
  */
 public final class SensorTrust {
     public static final int CLUSTER_VERSION = 7;
+
+    /** A copy of the device's bag has this meanwhile. No line on a device can fit a tuple of one field. */
+    static final Entry OUT_OF_SERVICE =
+            new Entry(Long.MAX_VALUE, Tuple.of(Value.of(Fitness.OUT_OF_SERVICE.toString())));
 
     private static final Set<Sample.Kind> CONDITIONS =
             Set.of(Sample.Kind.FIT, Sample.Kind.LOW_BATTERY, Sample.Kind.UNFIT, Sample.Kind.OVERRIDDEN);
@@ -51,8 +57,9 @@ public final class SensorTrust {
         return HealthFacts.shown(state, bag) == Fitness.OUT_OF_SERVICE;
     }
 
-    public static boolean isAReading(ShardState state, String bag, Entry entry) {
-        return DeviceTupleIds.isSampled(entry.id()) && state.plan.role(bag, entry.tuple()) == PointSpec.Role.SENSOR;
+    public static boolean isCopyOutOfService(ShardState state, String bag) {
+        IndexedBag copy = state.plan.imports(bag) ? state.shardBags.bag(bag) : null;
+        return copy != null && copy.get(OUT_OF_SERVICE.id()) != null;
     }
 
     /** The device has gone out of service, or come back. Its return is a gap of each sensor, so that no {@code none} counts that time. */

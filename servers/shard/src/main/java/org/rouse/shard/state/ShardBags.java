@@ -201,10 +201,10 @@ public final class ShardBags implements Bags {
     }
 
     void add(String name, Entry entry) {
-        add(name, bags.get(name), entry, true);
+        add(name, bags.get(name), entry);
     }
 
-    private void add(String name, @Nullable IndexedBag bag, Entry entry, boolean isFed) {
+    private void add(String name, @Nullable IndexedBag bag, Entry entry) {
         if (bag != null) {
             bag.add(entry);
             grow(entry.tuple().heapBytes());
@@ -212,7 +212,7 @@ public final class ShardBags implements Bags {
                 written.add(new Effect.Put(name, entry, false));
             }
             changed.add(name);
-            if (isFed && exported.contains(name)) {
+            if (exported.contains(name)) {
                 export(name, BagChange.newBuilder().addAdded(Protos.data(entry)));
             }
         }
@@ -240,18 +240,14 @@ public final class ShardBags implements Bags {
 
     /** Puts the tuple in place of any with the same first field. */
     void replace(String name, Entry entry) {
-        replace(name, entry, true);
-    }
 
-    /** @param isFed whether the bag's copies get the tuple */
-    void replace(String name, Entry entry, boolean isFed) {
         IndexedBag bag = bags.get(name);
         for (Entry old : bag == null ? List.<Entry>of() : bag.copyOfEntries()) {
             if (old.tuple().get(0).equals(entry.tuple().get(0))) {
                 remove(name, bag, old.id());
             }
         }
-        add(name, bag, entry, isFed);
+        add(name, bag, entry);
     }
 
     /** The point has not been observed for a while, so its room may have changed and changed back. */
