@@ -75,13 +75,13 @@ public final class EquipmentHost implements Session.Wired {
                 saySilent(session, member.getSpec().getAddress());
             }
         }
-        Map<Integer, List<String>> limited = roster.getLimitedList().stream()
-                .collect(Collectors.groupingBy(
-                        Roster.Limited::getDevice, Collectors.mapping(Roster.Limited::getPoint, Collectors.toList())));
-        listed.stream().filter(address -> isHostedFor(session, address)).forEach(address -> requireNonNull(
-                        hosted.get(address))
-                .device
-                .alwaysPoll(limited.getOrDefault(address, List.of())));
+        Map<Integer, List<String>> limited = byDevice(roster.getLimitedList());
+        Map<Integer, List<String>> forSafety = byDevice(roster.getForSafetyList());
+        listed.stream().filter(address -> isHostedFor(session, address)).forEach(address -> {
+            WiredDevice device = requireNonNull(hosted.get(address)).device;
+            device.alwaysPoll(limited.getOrDefault(address, List.of()));
+            device.neededForSafety(forSafety.getOrDefault(address, List.of()));
+        });
         unhosted.compute(session, (same, before) -> refused.isEmpty() ? null : refused);
         return wired.isEmpty()
                 ? roster
@@ -104,6 +104,12 @@ public final class EquipmentHost implements Session.Wired {
                 saySilent(session, item.getDevice());
             }
         }
+    }
+
+    private static Map<Integer, List<String>> byDevice(List<Roster.Limited> sensors) {
+        return sensors.stream()
+                .collect(Collectors.groupingBy(
+                        Roster.Limited::getDevice, Collectors.mapping(Roster.Limited::getPoint, Collectors.toList())));
     }
 
     private boolean host(Session session, Member member) {

@@ -2,7 +2,9 @@ package org.rouse.proxy;
 
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rouse.tuples.Value;
 
@@ -23,9 +25,6 @@ public final class ReportQueue {
 
     private static final long FLOOD_US = 5_000_000;
 
-    /** A log that takes nothing for so long is away, and what piles up meanwhile is kept whole. */
-    private static final long STALLED_US = 3_000_000;
-
     private final ArrayDeque<Report> waiting = new ArrayDeque<>();
     private @Nullable Stamp quickest;
     private @Nullable Stamp newest;
@@ -37,7 +36,7 @@ public final class ReportQueue {
 
     private boolean hasLostSome;
     private long floodedUntilUs = Long.MIN_VALUE;
-    private long removedUs;
+    private boolean logHasStalled;
     private long lookedUs;
     private int waitingAtLook;
 
@@ -52,8 +51,8 @@ public final class ReportQueue {
         }
     }
 
-    /** If it {@code followsGap}, reports before it may have been lost. */
-    record Report(Map<Integer, Value> readings, @Nullable Stamp stamp, boolean followsGap) {}
+    /** If it {@code followsGap}, reports before it may have been lost. A merge has lost readings of the points {@code passedOver}. */
+    record Report(Map<Integer, Value> readings, @Nullable Stamp stamp, boolean followsGap, Set<Integer> passedOver) {}
 
     /** The stamp is null if the report bears no time */
     public void add(Map<Integer, Value> readings, @Nullable Stamp stamp) {
@@ -70,7 +69,7 @@ public final class ReportQueue {
         }
         newest = stamp;
         if (hasLostSome || waiting.isEmpty() || !readings.isEmpty()) {
-            waiting.add(new Report(readings, stamp, hasLostSome));
+            waiting.add(new Report(readings, stamp, hasLostSome, Set.of()));
         }
         hasLostSome = false;
     }
@@ -85,32 +84,50 @@ public final class ReportQueue {
         return waiting.peek();
     }
 
-    /** Prompt reports that pile up while the log is taking them are a flood, which must not keep the present from the rules. */
-    void removeOldest(long nowUs) {
+    /** What piles up meanwhile is kept whole. */
+    void logIsAway() {
+        logHasStalled = true;
+    }
+
+    /**
+     * Prompt reports that pile up while the log is taking them are a flood, which must not keep the present from the rules. It is merged,
+     * unless the caller {@code canHurry} through it.
+     */
+    void removeOldest(long nowUs, boolean canHurry) {
         waiting.remove();
-        boolean isDraining = !waiting.isEmpty() && waitingAtLook > 0 && nowUs - removedUs < STALLED_US;
-        removedUs = nowUs;
+        boolean isDraining = !waiting.isEmpty() && waitingAtLook > 0 && !logHasStalled;
+        logHasStalled = false;
         if (isDraining && nowUs - lookedUs < FLOOD_US) {
             return;
         }
         if (isDraining && waiting.size() > waitingAtLook && !beginsLate()) {
             floodedUntilUs = nowUs + 2 * FLOOD_US;
-            merge();
+            if (!canHurry) {
+                merge();
+            }
         }
         lookedUs = nowUs;
         waitingAtLook = waiting.size();
     }
 
-    /** Whether a waiting report has another value for the point, or follows a gap. */
-    boolean mayChange(int point, Value value) {
+    boolean isFlooded(long nowUs) {
+        return nowUs < floodedUntilUs;
+    }
+
+    /** Whether a waiting report has another value for the point. */
+    boolean changes(int point, @Nullable Value value) {
         return waiting.stream()
-                .anyMatch(report -> report.followsGap
-                        || !report.readings.getOrDefault(point, value).equals(value));
+                .anyMatch(report -> report.readings.containsKey(point) && !report.readings.get(point).equals(value));
+    }
+
+    /** The same, or whether one follows a gap. */
+    boolean mayChange(int point, Value value) {
+        return changes(point, value) || waiting.stream().anyMatch(Report::followsGap);
     }
 
     /** A flood is merged soon in any case, so a {@code safety} vote need not wait for that. */
     void mergeIfFlooded(long nowUs) {
-        if (nowUs < floodedUntilUs && waiting.size() > 1 && !beginsLate()) {
+        if (isFlooded(nowUs) && waiting.size() > 1 && !beginsLate()) {
             merge();
         }
     }
@@ -118,8 +135,17 @@ public final class ReportQueue {
     /** Leaves one report, with the newest reading of each sensor. */
     private void merge() {
         Map<Integer, Value> readings = new TreeMap<>();
-        waiting.forEach(report -> readings.putAll(report.readings));
-        Report merged = new Report(readings, waiting.getLast().stamp, true);
+        Set<Integer> passedOver = new TreeSet<>();
+        for (Report report : waiting) {
+            passedOver.addAll(report.passedOver);
+            report.readings.forEach((point, value) -> {
+                Value before = readings.put(point, value);
+                if (before != null && !before.equals(value)) {
+                    passedOver.add(point);
+                }
+            });
+        }
+        Report merged = new Report(readings, waiting.getLast().stamp, true, passedOver);
         waiting.clear();
         waiting.add(merged);
     }

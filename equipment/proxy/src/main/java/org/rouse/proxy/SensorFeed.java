@@ -2,6 +2,7 @@ package org.rouse.proxy;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.Reading;
 import org.rouse.device.Uptime;
@@ -17,6 +18,9 @@ import org.rouse.tuples.Value;
  *
  * <p>Sample times never go back. So where reports bear times, no reading or heartbeat is dated after the last of them, and a backlog
  * still fits in however late it comes. A report from before a sample that could not wait, such as that of a start, says by how much.
+ *
+ * <p>A report whose lesser readings must wait for the {@linkplain SampleLanes pace} holds up those after it, so that none is lost. If
+ * {@code safety} needs a later one, or they are a flood, they are hurried through, and of the lesser readings only the newest are owed.
  */
 final class SensorFeed {
     private final Equipment equipment;
@@ -26,7 +30,12 @@ final class SensorFeed {
     private final Memory memory;
     private final Sampler sampler;
     private final ShardTalk talk;
+    private final SampleLanes lanes;
     private final Map<Integer, Value> sensed = new HashMap<>();
+    /** The oldest report, if it has been sensed and some of its readings wait for the pace. */
+    private ReportQueue.@Nullable Report begun;
+
+    private boolean safetyAsks;
 
     SensorFeed(
             Equipment equipment,
@@ -35,7 +44,8 @@ final class SensorFeed {
             WiredBoard board,
             Memory memory,
             Sampler sampler,
-            ShardTalk talk) {
+            ShardTalk talk,
+            SampleLanes lanes) {
         this.equipment = equipment;
         this.loop = loop;
         this.reports = reports;
@@ -43,6 +53,7 @@ final class SensorFeed {
         this.memory = memory;
         this.sampler = sampler;
         this.talk = talk;
+        this.lanes = lanes;
     }
 
     void surveyed(Driver.Round round, boolean answers) {
@@ -61,10 +72,15 @@ final class SensorFeed {
     void joined() {
         if (isBehind()) {
             sensed.clear();
-            board.withoutReadings(sampler::start);
-        } else {
-            sampler.start();
         }
+        begun = null;
+        sampler.start();
+    }
+
+    /** What the sampler is to find at a sensor. That is nothing from a report that has yet to be taken. */
+    Optional<Value> shown(int point, Optional<Value> present, boolean isOwed) {
+        Optional<Value> given = Optional.ofNullable(sensed.get(point));
+        return isBehind() ? given : isOwed ? given.or(() -> present) : present;
     }
 
     /** In each turn while the equipment answers. Says whether the last waiting report has now been taken. */
@@ -82,7 +98,11 @@ final class SensorFeed {
     }
 
     void skipAFlood() {
-        reports.mergeIfFlooded(loop.nowUs());
+        safetyAsks = true;
+        ReportQueue.Report oldest = reports.oldest();
+        if (!lanes.pacesReadings() || (oldest != null && !hasRoomFor(oldest))) {
+            reports.mergeIfFlooded(loop.nowUs());
+        }
     }
 
     /** Whether the bag lacks something that the sensors have reported. */
@@ -91,22 +111,52 @@ final class SensorFeed {
     }
 
     private void catchUp() {
+        if (lanes.logIsAway()) {
+            reports.logIsAway();
+        }
         while (!memory.isBlank()) {
             ReportQueue.Report report = reports.oldest();
-            if (report == null || !hasRoomFor(report)) {
+            safetyAsks &= report != null;
+            if (report == null || !(report.equals(begun) || hasRoomFor(report))) {
                 return;
             }
+            long refusals = lanes.refusals();
             long earlierUs = loop.nowUs() - ageOfTheReportsUs() - reports.oldestMadeUs(loop.nowUs());
             long before = memory.backlog().newest();
             asOfTheReports(() -> {
-                if (report.followsGap()) {
-                    talk.surveyed(true);
+                if (!report.equals(begun)) {
+                    take(report);
                 }
-                sense(report.readings());
+                if (lanes.pacesReadings()) {
+                    sampler.tick();
+                }
             });
             talk.madeEarlier(before, earlierUs / Uptime.MS);
-            reports.removeOldest(loop.nowUs());
+            boolean isPaced = lanes.refusals() > refusals;
+            if (isPaced && !(lanes.isAtItsPace() && mustHurry())) {
+                begun = report;
+                return;
+            }
+            reports.removeOldest(loop.nowUs(), isPaced || begun != null);
+            begun = null;
         }
+    }
+
+    private void take(ReportQueue.Report report) {
+        if (report.followsGap()) {
+            talk.surveyed(true);
+        }
+        report.passedOver().stream()
+                .filter(point -> !equipment.point(point).isActuator())
+                .findFirst()
+                .ifPresent(sampler::passedOver);
+        sense(report.readings());
+    }
+
+    private boolean mustHurry() {
+        return safetyAsks
+                || reports.isFlooded(loop.nowUs())
+                || lanes.forSafety().stream().anyMatch(point -> reports.changes(point, sensed.get(point)));
     }
 
     /** A full backlog would merge the readings. A gap and a change of condition may go with them. */
@@ -114,8 +164,12 @@ final class SensorFeed {
         int usedBytes = memory.backlog().samples().stream()
                 .mapToInt(sample -> Backlog.bytesFor(sample.value()))
                 .sum();
-        int neededBytes =
-                report.readings().values().stream().mapToInt(Backlog::bytesFor).sum() + 3 * Backlog.bytesFor(null);
+        // Lesser readings that are paced wait by themselves, and leave the room to safety.
+        int neededBytes = report.readings().entrySet().stream()
+                        .filter(each -> !lanes.pacesReadings() || lanes.forSafety().contains(each.getKey()))
+                        .mapToInt(each -> Backlog.bytesFor(each.getValue()))
+                        .sum()
+                + 3 * Backlog.bytesFor(null);
         return usedBytes == 0 || usedBytes + neededBytes <= RamBudget.BACKLOG_BYTES;
     }
 

@@ -37,7 +37,7 @@ final class ShardTalk {
     private final Journal journal;
     private final Sampler sampler;
     private final Driver driver;
-    private final SamplePacer.Share share;
+    private final SampleLanes lanes;
     private final Consumer<GatewayItem.Builder> shard;
     private final Set<Long> toVote = new TreeSet<>();
     private final Map<Long, Waited> waits = new HashMap<>();
@@ -76,14 +76,14 @@ final class ShardTalk {
             Journal journal,
             Sampler sampler,
             Driver driver,
-            SamplePacer.Share share,
+            SampleLanes lanes,
             Consumer<GatewayItem.Builder> shard) {
         this.board = board;
         this.memory = memory;
         this.journal = journal;
         this.sampler = sampler;
         this.driver = driver;
-        this.share = share;
+        this.lanes = lanes;
         this.shard = shard;
         cut = memory.backlog().newest();
     }
@@ -98,6 +98,7 @@ final class ShardTalk {
 
     void forget() {
         cut = 0;
+        lanes.forget();
         reported = 0;
         holdsGoOn = false;
         afterGaps.clear();
@@ -197,8 +198,9 @@ final class ShardTalk {
     private void addSamples(List<GatewayItem.Builder> items) {
         boolean mustGo = !toVote.isEmpty() || !declined.isEmpty() || !toAcknowledge.isEmpty();
         while (Math.max(reported, memory.backlog().logged()) < memory.backlog().newest()) {
+            long lastForSafety = lanes.lastForSafety();
             for (Sample sample : MessageTranslator.samples(memory.backlog().report(reported, cut, sampler.nowMs()))) {
-                if (!share.take(mustGo)) {
+                if (!lanes.send(sample, lastForSafety, mustGo)) {
                     return;
                 }
                 Sample.Builder told = sample.toBuilder()

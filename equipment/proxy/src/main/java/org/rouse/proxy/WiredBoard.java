@@ -1,6 +1,7 @@
 package org.rouse.proxy;
 
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.rouse.device.BoardCondition;
 import org.rouse.device.BoardServices;
 import org.rouse.device.DeviceLog;
@@ -18,7 +19,7 @@ final class WiredBoard implements BoardServices {
     private final Runnable onWritten;
     private final long bootUs;
     private long setBackUs;
-    private boolean hidesReadings;
+    private IntFunction<Optional<Value>> shown;
 
     WiredBoard(Equipment equipment, Loop loop, Driver driver, EquipmentStore store, Runnable onWritten) {
         this.equipment = equipment;
@@ -27,6 +28,7 @@ final class WiredBoard implements BoardServices {
         this.store = store;
         this.onWritten = onWritten;
         this.bootUs = loop.nowUs();
+        shown = driver::reading;
     }
 
     @Override
@@ -49,14 +51,9 @@ final class WiredBoard implements BoardServices {
         }
     }
 
-    /** This work finds no sensor with a reading. */
-    void withoutReadings(Runnable work) {
-        hidesReadings = true;
-        try {
-            work.run();
-        } finally {
-            hidesReadings = false;
-        }
+    /** For sensors that show something older than the driver's newest readings. */
+    void show(IntFunction<Optional<Value>> readings) {
+        shown = readings;
     }
 
     @Override
@@ -81,7 +78,7 @@ final class WiredBoard implements BoardServices {
 
     @Override
     public Optional<Reading> sense(int point) {
-        return driver.reading(point).filter(value -> !hidesReadings).map(value -> new Reading(point, value, 0));
+        return shown.apply(point).map(value -> new Reading(point, value, 0));
     }
 
     /** The outputs follow the priority array itself, by way of {@link Commits}. */

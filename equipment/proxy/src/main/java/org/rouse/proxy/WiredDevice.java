@@ -69,6 +69,7 @@ final class WiredDevice {
     private final Sampler sampler;
     private final HoldTimers holdTimers;
     private final Commits commits;
+    private final SampleLanes lanes;
     private final ShardTalk talk;
     private final TreeMap<Long, Asked> asked = new TreeMap<>();
     /** By point. A lost command is still wanted while the part that replaces it waits for the disk. */
@@ -119,8 +120,11 @@ final class WiredDevice {
         sampler = new Sampler(board, memory, journal, voter, owed);
         holdTimers = new HoldTimers(board, memory, journal, sampler);
         holdTimers.reportEveryEnd();
-        talk = new ShardTalk(board, memory, journal, sampler, driver, share, shard);
-        sensors = new SensorFeed(equipment, loop, port.reports(), board, memory, sampler, talk);
+        lanes = new SampleLanes(loop, memory, share);
+        sampler.follow(lanes);
+        talk = new ShardTalk(board, memory, journal, sampler, driver, lanes, shard);
+        sensors = new SensorFeed(equipment, loop, port.reports(), board, memory, sampler, talk, lanes);
+        board.show(point -> sensors.shown(point, driver.reading(point), owed.has(point)));
         commits = new Commits(
                 equipment,
                 loop,
@@ -184,6 +188,10 @@ final class WiredDevice {
     void alwaysPoll(List<String> points) {
         driver.alwaysPoll(
                 equipment.where(point -> points.contains(point.rating().name())));
+    }
+
+    void neededForSafety(List<String> points) {
+        lanes.neededForSafety(equipment.where(point -> !point.isActuator() && points.contains(point.rating().name())));
     }
 
     void take(ShardItem item) {
@@ -520,6 +528,7 @@ final class WiredDevice {
         Set<Integer> watched = new HashSet<>();
         memory.locks().forEach(lock -> lock.ops().forEach(op -> watched.add(op.point())));
         asked.values().forEach(part -> watched.addAll(part.points()));
+        lanes.askedAbout(watched);
         // The log has what was written before it has that a part is applied.
         if (driver.answers()) {
             boolean mayWriteSoon = !watched.isEmpty() || (outputs.isBusy() && !outputs.isTakenOver());

@@ -68,6 +68,11 @@ public sealed interface Line {
             this(verb, bag, fields, false);
         }
 
+        /** What the line looks for, be it by itself or as a proof. */
+        public static @Nullable Seek of(Line line) {
+            return line instanceof Seek seek ? seek : line instanceof Proof proof ? proof.read() : null;
+        }
+
         public Seek withFields(List<Field> otherFields) {
             return new Seek(verb, bag, otherFields, underHolds);
         }

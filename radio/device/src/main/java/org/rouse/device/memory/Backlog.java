@@ -84,6 +84,10 @@ public final class Backlog {
         return bytes + bytesFor(value) + OVERHEAD_BYTES <= roomBytes;
     }
 
+    public boolean isThreeQuartersFull() {
+        return 4 * bytes >= 3 * roomBytes;
+    }
+
     /** Whether an overflow can be told now, and the newest sample does not tell of one already. */
     public boolean takesAnOverflow() {
         return bytes + OVERHEAD_BYTES <= roomBytes

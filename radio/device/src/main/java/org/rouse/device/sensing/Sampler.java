@@ -76,6 +76,7 @@ public final class Sampler {
     /** A point whose events were lost as the device became blank, or since. */
     private OptionalInt droppedAt = OptionalInt.empty();
 
+    private Precedence precedence = Precedence.EQUAL;
     private boolean owesBoot;
     private long startedUs;
     private long clockAtBootMs;
@@ -87,6 +88,17 @@ public final class Sampler {
         this.voter = voter;
         this.owedReadings = owedReadings;
         voter.refuseExpiredEvents(this::namesAnExpiredEvent);
+    }
+
+    /** For a device that is told what its readings are needed for. */
+    public void follow(Precedence told) {
+        precedence = told;
+    }
+
+    /** Readings of this sensor were passed over before they came here. */
+    public void passedOver(int point) {
+        catchUp();
+        lose(point, board.uptimeUs());
     }
 
     /** After a boot or a join. */
@@ -293,12 +305,11 @@ public final class Sampler {
             inGap.set(point);
             lose(point, board.uptimeUs());
         }
-        owedReadings.set(point, false);
         boolean isNews = isNews(reading);
         if (!isNews && !inGap.get(point)) {
             return;
         }
-        catchUp();
+        catchUp(reading);
         owedReadings.set(point, owesBoot || !tell(reading));
         if (!isNews) {
             return;
@@ -314,6 +325,9 @@ public final class Sampler {
     private boolean tell(Reading reading) {
         int point = reading.point();
         boolean isNews = isNews(reading);
+        if ((isNews || inGap.get(point)) && !precedence.admits(point)) {
+            return false;
+        }
         if (inGap.get(point)) {
             boolean wouldFit = !isNews
                     || !isValid(reading)
@@ -387,6 +401,11 @@ public final class Sampler {
     }
 
     private void catchUp() {
+        catchUp(null);
+    }
+
+    /** A sensor that has {@code justSensed} something keeps its turn among those that are owed. */
+    private void catchUp(@Nullable Reading justSensed) {
         long nowUs = board.uptimeUs();
         // The shard judges by a boot's date which holds that has ended.
         long bootUs = Math.max(startedUs, (memory.backlog().newestAtMs() - clockAtBootMs) * MS);
@@ -404,9 +423,10 @@ public final class Sampler {
         if (owedReadings.isEmpty() && owedOverflows.isEmpty()) {
             return;
         }
-        owedReadings.removeIf(point ->
-                board.sense(point).map(Sampler::rounded).map(this::tell).orElse(true));
-        owedOverflows.removeIf(point -> number(Kind.OVERFLOW, point, null, nowUs));
+        owedReadings.removeIf(precedence, point -> (justSensed != null && justSensed.point() == point)
+                ? tell(justSensed)
+                : board.sense(point).map(Sampler::rounded).map(this::tell).orElse(true));
+        owedOverflows.removeIf(point -> precedence.admits(point) && number(Kind.OVERFLOW, point, null, nowUs));
     }
 
     private void numberEvent(Reading event, long atUptimeUs) {
@@ -432,7 +452,8 @@ public final class Sampler {
 
     /** Flash has the news at once, so that a power cut cannot take it. */
     private void lose(int point, long atUptimeUs) {
-        if (memory.backlog().takesAnOverflow()) {
+        precedence.overflowed();
+        if (memory.backlog().takesAnOverflow() && precedence.admits(point)) {
             changes.write(new Change.Sampled(Kind.OVERFLOW, point, null, dateMs(atUptimeUs)));
         } else {
             owedOverflows.add(point);

@@ -335,7 +335,9 @@ public final class PlanCompiler {
                         .filter(Objects::nonNull)
                         .toList();
                 byBuilding(rule, bags.stream())
-                        .forEach((building, share) -> plan(building).addSafetyRules(share));
+                        .forEach((building, share) -> plan(building)
+                                .addSafetyRules(share.addAllPoints(
+                                        clusterVersion >= 7 && !building.equals(home) ? pointsRead(rule, share) : List.of())));
                 byBuilding(rule, bags.stream().flatMap(farReadings::sensorsOf))
                         .forEach((building, share) -> plan(building).addSafetyAggregates(share));
             }
@@ -353,6 +355,21 @@ public final class PlanCompiler {
     }
 
     /** Each building's share of the devices among these bags. */
+    /** The points that the rule reads on the share's devices. None if a line takes any point. */
+    private List<String> pointsRead(Rule rule, SafetyRule.Builder share) {
+        Set<String> points = new TreeSet<>();
+        for (Line line : rule.lines()) {
+            Line.Seek read = Line.Seek.of(line);
+            if (read != null && share.getDevicesList().contains(read.bag())) {
+                if (!(read.fields().get(0).condition().only() instanceof Value.Text point)) {
+                    return List.of();
+                }
+                points.add(point.text());
+            }
+        }
+        return List.copyOf(points);
+    }
+
     private Map<String, SafetyRule.Builder> byBuilding(Rule rule, Stream<String> bags) {
         Map<String, SafetyRule.Builder> shares = new TreeMap<>();
         bags.distinct()

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Roster;
@@ -32,6 +33,7 @@ final class ReportLanes {
     private final Set<String> unyielding = new HashSet<>();
     private final Set<String> vital;
     private final Set<String> unmerged;
+    private final SafetySensors safetySensors;
     private final Plan plan;
 
     ReportLanes(Plan plan) {
@@ -55,6 +57,7 @@ final class ReportLanes {
                 addInputs(rule, unyielding);
             }
         }
+        safetySensors = new SafetySensors(plan, writers);
         Map<String, List<String>> members = new HashMap<>();
         plan.derivations().forEach((bag, derivation) -> {
             if (derivation instanceof Aggregate aggregate) {
@@ -123,6 +126,14 @@ final class ReportLanes {
                 .addAllUrgent(addresses(members, device -> urgent.contains(device.getName())))
                 .addAllVital(addresses(
                         members, device -> vital.contains(device.getName()) && !urgent.contains(device.getName())))
+                .addAllForSafety(members.stream()
+                        .filter(WiredSpecs::isWired)
+                        .flatMap(device -> safetySensors.on(device).stream()
+                                .map(point -> Roster.Limited.newBuilder()
+                                        .setDevice(device.getAddress())
+                                        .setPoint(point)
+                                        .build()))
+                        .toList())
                 .addAllLimited(members.stream()
                         .filter(DeviceSpec::hasBacnet)
                         .flatMap(device -> plan.limitsOn(device.getName()).stream()

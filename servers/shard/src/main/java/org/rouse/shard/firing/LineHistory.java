@@ -557,7 +557,6 @@ final class LineHistory {
         return news;
     }
 
-    /** A sensor with no reading ends the match of any line but a {@code none}, so only that minds the gap of one point. */
     private int countGaps(boolean withUnfollowed) {
         int unloggedGaps = mayComeLate ? watermarks.gapsInPauses(bag()) : 0;
         return unloggedGaps
@@ -565,13 +564,14 @@ final class LineHistory {
                         .shardBags()
                         .gaps(
                                 bag(),
-                                point -> point.equals(ShardBags.UNFOLLOWED)
-                                        ? withUnfollowed
-                                        : line.is(Line.Verb.NONE)
-                                                && line.fields()
-                                                        .get(0)
-                                                        .condition()
-                                                        .accepts(Value.of(point)));
+                                point -> point.equals(ShardBags.UNFOLLOWED) ? withUnfollowed : mindsTheGapOf(point));
+    }
+
+    /** A sensor with no reading ends the match of any line but a {@code none}, so only that minds the gap. Readings passed over end none. */
+    private boolean mindsTheGapOf(String point) {
+        boolean isPassedOver = point.startsWith(ShardBags.PASSED_OVER);
+        String name = isPassedOver ? point.substring(ShardBags.PASSED_OVER.length()) : point;
+        return (isPassedOver || line.is(Line.Verb.NONE)) && line.fields().get(0).condition().accepts(Value.of(name));
     }
 
     private List<Boolean> fits(List<Entry> tuples) {

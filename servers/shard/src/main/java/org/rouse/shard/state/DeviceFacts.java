@@ -166,8 +166,15 @@ final class DeviceFacts {
         }
         boolean skipsReadings = DeviceState.tellsOfSkippedReadings(
                 state.plan.devices().get(sampled.getDevice()), sample, state.factVersion);
-
-        if ((sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap() || skipsReadings || recovers)
+        DeviceSpec spec = state.plan.devices().get(sampled.getDevice());
+        boolean skipsOnePoint = skipsReadings && state.factVersion >= 7 && spec != null && WiredSpecs.isWired(spec);
+        if (spec != null && skipsOnePoint && observes(state, sampled.getDevice())) {
+            state.shardBags.noteGap(
+                    sampled.getDevice(),
+                    ShardBags.PASSED_OVER + spec.getPoints(sample.getPoint()).getName(),
+                    state.factVersion);
+        }
+        if ((sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap() || (skipsReadings && !skipsOnePoint) || recovers)
                 && observes(state, sampled.getDevice())) {
             boolean wentOnObserving = state.factVersion >= 4
                     && sample.getKind() == Sample.Kind.BOOT

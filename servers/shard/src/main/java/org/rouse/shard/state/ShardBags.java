@@ -33,6 +33,9 @@ public final class ShardBags implements Bags {
     /** In place of a point: the bag's changes were not followed for a while, though its device went on observing. */
     public static final String UNFOLLOWED = "*";
 
+    /** Before the name of a sensor that has passed over readings, while the rest of its device went on observing. */
+    public static final String PASSED_OVER = "* ";
+
     private static final long UNWEIGHED = -1;
 
     final BagMap<IndexedBag> bags = new BagMap<>();
