@@ -11,3 +11,5 @@
 **Cost.** One stored field, from cluster version 7 on. A brief hold also ends early if the coordinators and the gateway restart at different times within it.
 
 **Test.** `WiredBlackoutTest.aBriefHoldIsNotStartedAgainAfterEverythingHasLostPower`, which failed before.
+
+**The same kind, on the radio.** A hold of 90 s lasted 118 s after an outage of 28 s and then a wipe, since the snapshot went by the steady clock. The gateway now notes when each long hold that it saw applied must end, and says so with a join. The shard dates a hold by that if it has crossed an outage. The earlier idea, to ask a gateway for the outage's length, needed that shared out among holds and elections; a time for each hold does not. A gateway that restarted too knows nothing, and the hold is then extended, as the manual says. So it is when wired equipment joins again after an outage. The test is `HoldThroughPowerCutTest.aLongHoldEndsOnTimeAfterAWipeThatFollowsAnOutage`.

@@ -117,7 +117,8 @@ public final class ReportQueue {
     /** Whether a waiting report has another value for the point. */
     boolean changes(int point, @Nullable Value value) {
         return waiting.stream()
-                .anyMatch(report -> report.readings.containsKey(point) && !report.readings.get(point).equals(value));
+                .anyMatch(report -> report.readings.containsKey(point)
+                        && !report.readings.get(point).equals(value));
     }
 
     /** The same, or whether one follows a gap. */

@@ -67,8 +67,7 @@ final class SampleLanes implements Precedence {
         if (!pacesReadings() || goesFirst(point)) {
             return true;
         }
-        boolean admits = !memory.backlog().isThreeQuartersFull()
-                && (logIsLate() ? share.keep() : mayLeaveAtOnce());
+        boolean admits = !memory.backlog().isThreeQuartersFull() && (logIsLate() ? share.keep() : mayLeaveAtOnce());
         if (!admits) {
             refusals++;
             overflowsUntilUs = loop.nowUs() + CALM_US;
@@ -99,7 +98,8 @@ final class SampleLanes implements Precedence {
 
     /** The number of the last sample in the backlog that {@code safety} needs, or zero. */
     long lastForSafety() {
-        List<Change.Sampled> samples = forSafety.isEmpty() ? List.of() : memory.backlog().samples();
+        List<Change.Sampled> samples =
+                forSafety.isEmpty() ? List.of() : memory.backlog().samples();
         for (int index = samples.size() - 1; index >= 0; index--) {
             Change.Sampled sample = samples.get(index);
             boolean isOfAPoint = sample.kind() == Uplink.Sample.Kind.READING
@@ -154,6 +154,8 @@ final class SampleLanes implements Precedence {
     }
 
     private boolean mayLeaveAtOnce() {
-        return memory.backlog().newest() - Math.max(highestSent, memory.backlog().logged()) < share.room();
+        return memory.backlog().newest()
+                        - Math.max(highestSent, memory.backlog().logged())
+                < share.room();
     }
 }

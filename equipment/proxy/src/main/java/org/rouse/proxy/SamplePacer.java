@@ -105,7 +105,8 @@ final class SamplePacer {
 
             long room() {
                 return Math.max(
-                        room(spentUntilUs, SAMPLE_US * Math.max(1, devices.getAsInt())), room(allSpentUntilUs, SAMPLE_US));
+                        room(spentUntilUs, SAMPLE_US * Math.max(1, devices.getAsInt())),
+                        room(allSpentUntilUs, SAMPLE_US));
             }
 
             private long room(long untilUs, long eachUs) {

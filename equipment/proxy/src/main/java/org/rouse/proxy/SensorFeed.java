@@ -166,7 +166,8 @@ final class SensorFeed {
                 .sum();
         // Lesser readings that are paced wait by themselves, and leave the room to safety.
         int neededBytes = report.readings().entrySet().stream()
-                        .filter(each -> !lanes.pacesReadings() || lanes.forSafety().contains(each.getKey()))
+                        .filter(each ->
+                                !lanes.pacesReadings() || lanes.forSafety().contains(each.getKey()))
                         .mapToInt(each -> Backlog.bytesFor(each.getValue()))
                         .sum()
                 + 3 * Backlog.bytesFor(null);

@@ -191,7 +191,8 @@ final class WiredDevice {
     }
 
     void neededForSafety(List<String> points) {
-        lanes.neededForSafety(equipment.where(point -> !point.isActuator() && points.contains(point.rating().name())));
+        lanes.neededForSafety(equipment.where(
+                point -> !point.isActuator() && points.contains(point.rating().name())));
     }
 
     void take(ShardItem item) {

@@ -24,7 +24,7 @@ public record Provisioning(
     }
 
     public Nameplate nameplate() {
-        return installed().withRevision(Nameplate.SPEAKS_PROTOCOL_5, points.size());
+        return installed().withRevision(Nameplate.TAKES_TIMES_LEFT, points.size());
     }
 
     private Nameplate installed() {

@@ -170,6 +170,12 @@ public sealed interface Downlink {
         }
     }
 
+    /**
+     * The most that is left of the long hold with this tuple id, for a device that could not count while it had no power. Only firmware
+     * that {@linkplain org.rouse.tuples.Nameplate#TAKES_TIMES_LEFT says so} can read a frame with this in it.
+     */
+    record TimeLeft(int device, long hold, int ms) implements Downlink {}
+
     /** The gateway has heard the acknowledgements up to this number, so a device that hears no calls need not repeat them. */
     record Noted(int device, long number) implements Downlink {}
 

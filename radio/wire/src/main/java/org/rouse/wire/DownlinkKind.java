@@ -30,6 +30,7 @@ final class DownlinkKind {
 
     static final int HEED = SPACING | COMMIT_VALUE;
     static final int COPIES = SPACING | COMMIT_AGE;
+    static final int TIME_LEFT = SPACING | COMMIT_VALUE | COMMIT_AGE;
 
     static final int RELEASE = 0x30;
     static final int FLOOR = 0x31;

@@ -32,6 +32,7 @@ import static org.rouse.wire.DownlinkKind.SHORT_COMMITS;
 import static org.rouse.wire.DownlinkKind.SHORT_LOGGED;
 import static org.rouse.wire.DownlinkKind.SHORT_VALUE;
 import static org.rouse.wire.DownlinkKind.SPACING;
+import static org.rouse.wire.DownlinkKind.TIME_LEFT;
 import static org.rouse.wire.DownlinkKind.TURN;
 import static org.rouse.wire.DownlinkKind.WELCOME;
 
@@ -220,6 +221,8 @@ public final class DownlinkPacker {
             head(HEED, item).varint(heed.ms());
         } else if (item instanceof Downlink.Copies copies) {
             head(COPIES, item).varint(copies.count());
+        } else if (item instanceof Downlink.TimeLeft left) {
+            head(TIME_LEFT, item).signed(left.hold()).varint(left.ms());
         } else if (item instanceof Downlink.Rest) {
             head(REST, item);
         } else if (item instanceof Downlink.Turn turn) {

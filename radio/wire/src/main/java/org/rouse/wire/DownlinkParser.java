@@ -34,6 +34,7 @@ import static org.rouse.wire.DownlinkKind.SHORT_COMMITS;
 import static org.rouse.wire.DownlinkKind.SHORT_LOGGED;
 import static org.rouse.wire.DownlinkKind.SHORT_VALUE;
 import static org.rouse.wire.DownlinkKind.SPACING;
+import static org.rouse.wire.DownlinkKind.TIME_LEFT;
 import static org.rouse.wire.DownlinkKind.TURN;
 import static org.rouse.wire.DownlinkKind.WELCOME;
 
@@ -110,6 +111,7 @@ final class DownlinkParser {
             case SPACING -> new Downlink.Spacing(device, in.natural());
             case HEED -> new Downlink.Heed(device, in.natural());
             case COPIES -> new Downlink.Copies(device, in.natural());
+            case TIME_LEFT -> new Downlink.TimeLeft(device, in.signed(), in.natural());
             case REST -> new Downlink.Rest(device);
             case ATTEND, ATTEND_FOR_SAFETY ->
                 new Downlink.Attend(device, in.natural(), in.natural(), in.natural(), code == ATTEND_FOR_SAFETY);

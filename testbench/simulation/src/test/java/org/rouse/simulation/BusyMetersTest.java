@@ -53,7 +53,8 @@ class BusyMetersTest {
 
     @Test
     void aSafetyRuleOfAnotherBuildingIsNotKeptWaiting() {
-        Meters meters = new Meters(MANY, false, rule("b2", "0", "when").replace("when", "when; rd b2/lamp (\"on\", _)"));
+        Meters meters =
+                new Meters(MANY, false, rule("b2", "0", "when").replace("when", "when; rd b2/lamp (\"on\", _)"));
         meters.run(15, 0);
         meters.run(4, 1);
 
@@ -67,8 +68,10 @@ class BusyMetersTest {
         meters.run(70, 0);
 
         for (String meter : List.of("b1/m0", "b1/m25", "b1/m49")) {
-            assertThat(meters.readings(meter)).as(meter).hasSize(FIELDS).allMatch(second -> second > 50 );
-            assertThat(meters.raised()).anyMatch(alarm -> alarm.getKind().equals("overflow") && alarm.getSubject().equals(meter));
+            assertThat(meters.readings(meter)).as(meter).hasSize(FIELDS).allMatch(second -> second > 50);
+            assertThat(meters.raised())
+                    .anyMatch(alarm -> alarm.getKind().equals("overflow")
+                            && alarm.getSubject().equals(meter));
         }
     }
 
@@ -110,7 +113,8 @@ class BusyMetersTest {
         Meters(int count, boolean overMqtt, String rules) {
             this.count = count;
             this.overMqtt = overMqtt;
-            String fields = each(FIELDS, overMqtt ? "b1/m@,f#,sensor,number,,f#,\n" : "b1/m@,f#,sensor,number,input #,,\n")
+            String fields = each(
+                            FIELDS, overMqtt ? "b1/m@,f#,sensor,number,,f#,\n" : "b1/m@,f#,sensor,number,input #,,\n")
                     + (overMqtt ? "b1/m@,leak,sensor,number,,leak,\n" : "b1/m@,leak,sensor,number,input 24,,\n");
             SiteFiles files = SiteFiles.of(Map.of(
                     "gateways.csv",
@@ -130,7 +134,11 @@ class BusyMetersTest {
             SplittableRandom random = new SplittableRandom(1);
             site.campus.wire((gateway, loop) -> overMqtt
                     ? new EquipmentHost(
-                            gateway, loop, random.split(), List.of(new MqttAdapter(broker.join(gateway), loop)), drive.diskAt(loop))
+                            gateway,
+                            loop,
+                            random.split(),
+                            List.of(new MqttAdapter(broker.join(gateway), loop)),
+                            drive.diskAt(loop))
                     : drive.hostAt(gateway, loop, random.split()));
             site.campus.startCoordinators();
             site.pass(3);
@@ -148,7 +156,8 @@ class BusyMetersTest {
                     if (overMqtt) {
                         String readings = each(FIELDS, "\"f#\":" + second + ",");
                         long timeMs = site.clock.wallUs() / 1_000;
-                        broker.publish("m" + meter, "{%s\"leak\":%d,\"time\":%d}".formatted(readings, leak, timeMs), false);
+                        broker.publish(
+                                "m" + meter, "{%s\"leak\":%d,\"time\":%d}".formatted(readings, leak, timeMs), false);
                     }
                     site.clock.advance(1_000_000 / count);
                 }
@@ -171,7 +180,9 @@ class BusyMetersTest {
         }
 
         List<Alarm> raised() {
-            return site.ask("b1", ShardRequest.newBuilder().setStatus(true)).getStatus().getAlarmsList();
+            return site.ask("b1", ShardRequest.newBuilder().setStatus(true))
+                    .getStatus()
+                    .getAlarmsList();
         }
 
         List<String> alarms() {

@@ -129,6 +129,7 @@ class HoldTest {
     @ValueSource(
             strings = {
                 "{at: 50s, do: kill, target: device b1/ward/fan-1, for: 40s}",
+                "{at: 20s, do: kill, target: device b1/ward/fan-1, for: 150s}, {at: 175s, do: kill, target: gateway b1/gw, for: 60s}",
                 "{at: 50s, do: wipe, target: device b1/ward/fan-1, for: 1s}",
                 "{at: 150s, do: wipe, target: device b1/ward/fan-1, for: 1s}, {at: 165s, do: kill, target: device b1/ward/fan-1, for: 1s}",
                 "{at: 50s, do: kill, target: leader b1, for: 9s}, {at: 170s, do: kill, target: device b1/ward/fan-1, for: 1s}"
@@ -147,8 +148,8 @@ class HoldTest {
         duration: 360s
         faults:
           - {at: 20s, do: kill, target: device b1/ward/fan-1, for: 150s}
-          - {at: 175s, do: kill, target: gateway b1/gw, for: %ds}
-        """.formatted(backS - 175));
+          - {at: 165s, do: kill, target: gateway b1/gw, for: %ds}
+        """.formatted(backS - 165));
 
         assertThat(ward.moves(FAN)).hasSize(2).last().asString().matches("0 at " + backS / 10 + "[0-5]");
     }

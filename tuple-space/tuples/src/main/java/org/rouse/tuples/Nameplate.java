@@ -37,6 +37,9 @@ public record Nameplate(int points, int settings, BigInteger order) {
     /** From this revision on, firmware speaks version 5. */
     public static final int SPEAKS_PROTOCOL_5 = 6;
 
+    /** From this revision on, firmware can be told after a power cut what is left of its long holds. */
+    public static final int TAKES_TIMES_LEFT = 7;
+
     /** The most points of a radio device. Wired equipment with more has them sorted by name, so that its {@code order} stays small. */
     public static final int BOARD_POINTS = 32;
 

@@ -14,7 +14,7 @@ import org.rouse.tuples.HoldTerms;
 
 /**
  * Ends timed holds. A board cannot tell how long it was without power, so a boot ends the brief ones. Of a long one it
- * writes down now and then what is left, and goes on from there. That is never too little, and the shard ends it on time.
+ * writes down now and then what is left, and goes on from there. That is never too little, and the shard tells it the truth.
  * The end of a long one is reported, and so is that of one with a shared start, or that a boot ends.
  */
 public final class HoldTimers {

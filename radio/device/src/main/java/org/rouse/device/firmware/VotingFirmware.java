@@ -14,6 +14,7 @@ import org.rouse.device.memory.Change;
 import org.rouse.device.memory.Memory;
 import org.rouse.device.sensing.OwedReadings;
 import org.rouse.device.sensing.Sampler;
+import org.rouse.wire.Downlink;
 import org.rouse.wire.Drops;
 import org.rouse.wire.Frame;
 
@@ -50,7 +51,7 @@ public final class VotingFirmware implements Firmware {
         sampler = new Sampler(board, memory, journal, voter, owed);
         holdTimers = new HoldTimers(board, memory, journal, sampler);
         lateHolds = new LateHolds(board, memory, sampler);
-        link = new RadioLink(board, memory, journal, energyAccount, sampler, voter);
+        link = new RadioLink(board, memory, journal, energyAccount, sampler, voter, this::takeTimeLeft);
     }
 
     /** The frames dropped since power came on. */
@@ -118,6 +119,14 @@ public final class VotingFirmware implements Firmware {
     @Override
     public void fitnessChanged() {
         turn(sampler::fitnessChanged);
+    }
+
+    private void takeTimeLeft(Downlink.TimeLeft left) {
+        for (Change.Holding hold : memory.holds().all()) {
+            if (hold.id() == left.hold() && hold.op().lastsMs() > 0) {
+                holdTimers.endWithin(hold, left.ms());
+            }
+        }
     }
 
     private void turn(Runnable work) {

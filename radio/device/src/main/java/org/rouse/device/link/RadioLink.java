@@ -3,6 +3,7 @@ package org.rouse.device.link;
 import static org.rouse.device.Uptime.MS;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rouse.device.Board;
 import org.rouse.device.Reading;
@@ -44,6 +45,7 @@ public final class RadioLink {
     private final Journal journal;
     private final EnergyAccount energyAccount;
     private final Sampler sampler;
+    private final Consumer<Downlink.TimeLeft> onTimeLeft;
     private final DeviceLink link;
     private final Briefing briefing;
     private final Transmitter transmitter;
@@ -73,12 +75,19 @@ public final class RadioLink {
     private boolean hearsCalls = true;
 
     public RadioLink(
-            Board board, Memory memory, Journal journal, EnergyAccount energyAccount, Sampler sampler, Voter voter) {
+            Board board,
+            Memory memory,
+            Journal journal,
+            EnergyAccount energyAccount,
+            Sampler sampler,
+            Voter voter,
+            Consumer<Downlink.TimeLeft> onTimeLeft) {
         this.board = board;
         this.memory = memory;
         this.journal = journal;
         this.energyAccount = energyAccount;
         this.sampler = sampler;
+        this.onTimeLeft = onTimeLeft;
         link = new DeviceLink(
                 board.provisioning().hardwareId(), board.provisioning().keys());
         briefing = new Briefing(board);
@@ -309,6 +318,8 @@ public final class RadioLink {
             voteHandler.raiseFloor(floor.floor());
         } else if (item instanceof Downlink.Logged logged && logged.incarnation() == memory.incarnation()) {
             takeLogged(logged.sample());
+        } else if (item instanceof Downlink.TimeLeft left) {
+            onTimeLeft.accept(left);
         } else if (item instanceof Downlink.Turn turn) {
             outbox.waitForTurn((long) turn.steps() * Downlink.Turn.STEP_US);
         } else if (item instanceof Downlink.Noted noted) {

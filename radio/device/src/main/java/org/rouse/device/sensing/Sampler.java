@@ -423,9 +423,14 @@ public final class Sampler {
         if (owedReadings.isEmpty() && owedOverflows.isEmpty()) {
             return;
         }
-        owedReadings.removeIf(precedence, point -> (justSensed != null && justSensed.point() == point)
-                ? tell(justSensed)
-                : board.sense(point).map(Sampler::rounded).map(this::tell).orElse(true));
+        owedReadings.removeIf(
+                precedence,
+                point -> (justSensed != null && justSensed.point() == point)
+                        ? tell(justSensed)
+                        : board.sense(point)
+                                .map(Sampler::rounded)
+                                .map(this::tell)
+                                .orElse(true));
         owedOverflows.removeIf(point -> precedence.admits(point) && number(Kind.OVERFLOW, point, null, nowUs));
     }
 

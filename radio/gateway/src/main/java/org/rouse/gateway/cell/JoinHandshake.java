@@ -57,6 +57,7 @@ final class JoinHandshake {
         } else {
             GatewayItem.Builder item =
                     peer.item().setJoin(join.nonce()).setMarked(version > GatewayLink.PREVIOUS_VERSION);
+            item.putAllLongHoldsLeftMs(peer.holdEnds.leftMs(nowUs));
             Value nameplate = join.nameplate();
             peer.tell(nameplate == null ? item : item.setNameplate(Protos.data(nameplate)));
             passedOnUs = Math.min(passedOnUs, nowUs);

@@ -54,8 +54,22 @@ public final class OutgoingFrame {
         return packer.version() > GatewayLink.PREVIOUS_VERSION;
     }
 
+    /** Older firmware could not read a frame with a {@link Downlink.TimeLeft}, so those who are owed one share frames only with each other. */
     public boolean canReach(Peer peer) {
-        return isEmpty() || peer.radioVersion() == packer.version();
+        return isEmpty()
+                || (peer.radioVersion() == packer.version()
+                        && (peers.isEmpty() || isOwedTimesLeft(peer) == isOwedTimesLeft(peers.get(0))));
+    }
+
+    /** As many as fit. */
+    public void addTimesLeft(Peer peer) {
+        if (isOwedTimesLeft(peer) && peers.stream().allMatch(this::isOwedTimesLeft)) {
+            peer.timesLeft.items(peer, nowUs).forEach(item -> add(peer, item));
+        }
+    }
+
+    private boolean isOwedTimesLeft(Peer peer) {
+        return peer.timesLeft.areOwed(peer, nowUs);
     }
 
     public boolean add(Peer peer, Downlink item) {

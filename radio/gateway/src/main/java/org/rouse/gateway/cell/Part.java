@@ -272,6 +272,11 @@ public final class Part {
         effort = newEffort;
     }
 
+    /** Empty if this gateway never had its prepare. */
+    List<Op> ops() {
+        return ops;
+    }
+
     /** False if no device has room for these ops. */
     boolean prepare(Prepare asked, List<Op> newOps, long floor) {
         unasked = wasOffered() ? null : unasked;

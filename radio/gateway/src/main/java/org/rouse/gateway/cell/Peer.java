@@ -93,6 +93,8 @@ public final class Peer {
     boolean owesGroups;
     boolean knowsGroups;
     boolean loggedNews;
+    final TimesLeft timesLeft = new TimesLeft();
+    final HoldEnds holdEnds = new HoldEnds();
     boolean onAir;
     boolean ofSafetyRule;
 

@@ -119,6 +119,7 @@ final class ShardItems {
             case COMMIT -> commit(peer, item.getCommit(), nowUs);
             case LOGGED -> {
                 peer.samples.waitedUs(item.getLogged(), nowUs).ifPresent(peer.offerWaste::answeredIn);
+                peer.timesLeft.told(item.getLongHoldsLeftMsMap(), peer.incarnation, nowUs);
                 peer.loggedNews |= peer.samples.log(item.getLogged());
             }
             case WELCOME -> welcome(peer, item.getWelcome(), nowUs);

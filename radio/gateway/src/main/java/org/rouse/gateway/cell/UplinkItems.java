@@ -190,6 +190,7 @@ final class UplinkItems {
         Part part = peer.parts.get(number);
         if (part != null && part.stage() == Stage.COMMITTING) {
             peer.parts.remove(part);
+            peer.holdEnds.applied(number, part.ops(), peer.heardUs);
             long deliveredUs = part.sentAfterUs() + peer.path().crossingUs();
             peer.tell(item.setApplied(number).setDeliveredAfterUs(deliveredUs));
         } else if (part != null) {

@@ -287,6 +287,9 @@ final class OutcomeSender {
             frame.add(peer, PromptAck.copies(contact));
         }
         packed |= owesLogged && !logged && frame.add(peer, peer.logged());
+        if (packed && owesLogged) {
+            frame.addTimesLeft(peer);
+        }
         if (packed && owed.any && heedsCalls() && frame.hasNewItems()) {
             frame.add(peer, new Downlink.Heed(peer.address(), contact.briefer.callMs()));
         }

@@ -334,10 +334,9 @@ public final class PlanCompiler {
                         .map(Line::bag)
                         .filter(Objects::nonNull)
                         .toList();
-                byBuilding(rule, bags.stream())
-                        .forEach((building, share) -> plan(building)
-                                .addSafetyRules(share.addAllPoints(
-                                        clusterVersion >= 7 && !building.equals(home) ? pointsRead(rule, share) : List.of())));
+                byBuilding(rule, bags.stream()).forEach((building, share) -> plan(building)
+                        .addSafetyRules(share.addAllPoints(
+                                clusterVersion >= 7 && !building.equals(home) ? pointsRead(rule, share) : List.of())));
                 byBuilding(rule, bags.stream().flatMap(farReadings::sensorsOf))
                         .forEach((building, share) -> plan(building).addSafetyAggregates(share));
             }

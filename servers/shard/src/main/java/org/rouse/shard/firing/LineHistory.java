@@ -571,7 +571,8 @@ final class LineHistory {
     private boolean mindsTheGapOf(String point) {
         boolean isPassedOver = point.startsWith(ShardBags.PASSED_OVER);
         String name = isPassedOver ? point.substring(ShardBags.PASSED_OVER.length()) : point;
-        return (isPassedOver || line.is(Line.Verb.NONE)) && line.fields().get(0).condition().accepts(Value.of(name));
+        return (isPassedOver || line.is(Line.Verb.NONE))
+                && line.fields().get(0).condition().accepts(Value.of(name));
     }
 
     private List<Boolean> fits(List<Entry> tuples) {

@@ -2,6 +2,7 @@ package org.rouse.shard.participant;
 
 import java.util.Set;
 import org.rouse.messages.Protos;
+import org.rouse.messages.WiredSpecs;
 import org.rouse.messages.proto.Commit;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.DeviceSpec;
@@ -133,11 +134,17 @@ final class DeviceOrders {
         afterCommit(device, ShardItem.newBuilder().setRelease(number).setUnused(true));
     }
 
-    void logged(DeviceSpec device) {
-        afterCommit(
-                device,
-                ShardItem.newBuilder()
-                        .setLogged(context.state().device(device.getName()).loggedSample()));
+    /** A board cannot tell how long it was without power. Wired equipment has that from its roster. */
+    void logged(DeviceSpec device, boolean hasBooted) {
+        DeviceState state = context.state().device(device.getName());
+        ShardItem.Builder item = ShardItem.newBuilder().setLogged(state.loggedSample());
+        if (hasBooted
+                && !WiredSpecs.isWired(device)
+                && ConfigurationCheck.hasRevision(context.state(), device, Nameplate.TAKES_TIMES_LEFT)) {
+            item.putAllLongHoldsLeftMs(
+                    ActuatorHolds.timesLeft(state.holds(), context.steadyUs()).getLongHoldsLeftMsMap());
+        }
+        afterCommit(device, item);
     }
 
     /** No part can commit until the device has accepted this, so every repeat of it has the same tuples, with what is left of their time. */

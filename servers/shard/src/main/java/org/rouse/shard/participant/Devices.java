@@ -182,6 +182,7 @@ public final class Devices implements Cells.Listener {
         reach.heard(device);
         nameplateLog.heard(device, state, item);
         if (item.hasJoin()) {
+            dateHoldsByTheGateway(state, item);
             join(device, state, item.getJoin(), item.getMarked());
         } else if (item.hasReachableMs()) {
             reach.reachable(device, item.getReachableMs(), item.getPresumed());
@@ -251,6 +252,20 @@ public final class Devices implements Cells.Listener {
                 && mayJoin(device)) {
             // A stale welcome may still arrive. An incarnation that no device can accept makes it void.
             admit(device, state, isRepeated ? ~nonce : nonce, isMarked);
+        }
+    }
+
+    /** The device's own count of its holds is gone, and the shard's lacks any outage. A gateway that kept its power has counted that. */
+    private void dateHoldsByTheGateway(DeviceState state, GatewayItem join) {
+        long nowUs = context.steadyUs();
+        for (Holding hold : List.copyOf(state.holds())) {
+            if (hold.getCrossedOutage() && !hold.getUndated() && join.containsLongHoldsLeftMs(ActuatorHolds.id(hold))) {
+                long endsUs = nowUs + join.getLongHoldsLeftMsOrThrow(ActuatorHolds.id(hold)) * 1_000L;
+                long missedUs = ActuatorHolds.endsUs(hold, nowUs) - endsUs;
+                if (missedUs > 0) {
+                    context.log().record(ActuatorHolds.start(hold, hold.getSinceSteadyUs() - missedUs));
+                }
+            }
         }
     }
 
@@ -356,7 +371,9 @@ public final class Devices implements Cells.Listener {
             return;
         }
         Map<Long, Heard> early = earlySamples.get(device.getName());
+        boolean hasBooted = isABoot(sample);
         for (Sample next = sample; next != null && firstNumberOf(next) == state.loggedSample() + 1; ) {
+            hasBooted |= isABoot(next);
             log(device, state, NameplateLog.inPlan(state, next));
             Heard kept = early == null ? null : early.remove(state.loggedSample() + 1);
             next = kept == null ? null : kept.agedTo(context.steadyUs());
@@ -367,7 +384,12 @@ public final class Devices implements Cells.Listener {
         if (early != null && early.isEmpty()) {
             earlySamples.remove(device.getName());
         }
-        orders.logged(device);
+        orders.logged(device, hasBooted);
+    }
+
+    /** The first sample of an incarnation is that of its join. */
+    private static boolean isABoot(Sample sample) {
+        return sample.getKind() == Sample.Kind.BOOT && sample.getNumber() > 1;
     }
 
     /** A sample that waits for an earlier one, and when its age was true. */

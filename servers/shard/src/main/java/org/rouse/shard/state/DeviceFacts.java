@@ -174,7 +174,10 @@ final class DeviceFacts {
                     ShardBags.PASSED_OVER + spec.getPoints(sample.getPoint()).getName(),
                     state.factVersion);
         }
-        if ((sample.getKind() == Sample.Kind.BOOT || sample.getFollowsGap() || (skipsReadings && !skipsOnePoint) || recovers)
+        if ((sample.getKind() == Sample.Kind.BOOT
+                        || sample.getFollowsGap()
+                        || (skipsReadings && !skipsOnePoint)
+                        || recovers)
                 && observes(state, sampled.getDevice())) {
             boolean wentOnObserving = state.factVersion >= 4
                     && sample.getKind() == Sample.Kind.BOOT

@@ -155,7 +155,7 @@ public record LoggedOutput(String point, List<Holding> holds, List<SafetyCommand
 
     /** After a time that the steady clock has missed. */
     LoggedOutput afterOutage() {
-        return mapHolds(hold -> ActuatorHolds.isBrief(hold)
+        return mapHolds(hold -> ActuatorHolds.isTimed(hold)
                 ? hold.toBuilder().setCrossedOutage(true).build()
                 : hold);
     }

@@ -24,7 +24,7 @@ final class OutageFacts {
         StageTimings.noteOutage(state);
         if (state.factVersion >= 7) {
             state.devices.values().stream()
-                    .filter(device -> device.holds().stream().anyMatch(ActuatorHolds::isBrief))
+                    .filter(device -> device.holds().stream().anyMatch(ActuatorHolds::isTimed))
                     .forEach(device -> device.changeOutputs(LoggedOutput::afterOutage));
         }
         Age missed = tookOver.hasOutageByDateUs() ? Age.exactly(tookOver.getOutageByDateUs()) : Age.UNKNOWN;

@@ -5,6 +5,7 @@ import static org.rouse.simulation.cases.HeldOutputTest.lines;
 
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +43,25 @@ class HoldThroughPowerCutTest {
         if (losesPowerToo) {
             stage.fault("at: 55s, do: kill, target: device a/valve, for: 10ms");
         }
+
+        assertEndsOnTime(stage.play(130));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 25})
+    void aLongHoldEndsOnTimeWithoutItsGatewayAfterAPowerCutThatIsOver(int cutS) {
+        Stage stage = valve("65s")
+                .fault("at: " + cutS + "s, do: kill, target: device a/valve, for: 30s")
+                .fault("at: 62s, do: kill, target: gateway a/gw, for: 55s");
+
+        assertEndsOnTime(stage.play(130));
+    }
+
+    @Test
+    void aLongHoldEndsOnTimeAfterAWipeThatFollowsAnOutage() {
+        Stage stage = valve("65s")
+                .fault("at: 10s, do: kill, target: coordinators, for: 25s")
+                .fault("at: 55s, do: wipe, target: device a/valve, for: 1s");
 
         assertEndsOnTime(stage.play(130));
     }
