@@ -12,4 +12,4 @@
 
 **Tests.** `WiredBlackoutTest.aLongHoldThatRanOutWhileItsPanelWasOffIsNotStartedAgain` and `aLongHoldGoesOnAfterAPowerCutAndEndsOnTimeWithoutTheCoordinators`, which both failed before.
 
-**The same kind, on the radio.** A device that had been off for 30 s held for 115 s instead of 80, because its gateway was down at the end. The news that its boot is logged now comes with what is left of each long hold: the item `time left`, for firmware of revision 7. Older firmware cannot read a frame with that item, so for a minute such a device shares frames only with others that are owed one. Holding the output afresh would have served older firmware too, but changes the order of owners, and makes the last minute a brief hold. A device is not told while its building is paused, nor of a hold whose beginning the shard had yet to log; the shard's release still ends those. The test is `HoldThroughPowerCutTest.aLongHoldEndsOnTimeWithoutItsGatewayAfterAPowerCutThatIsOver`. `HoldTest.aLongHoldWhoseTimeRanOutWithoutAGatewayEndsSoonAfterThatReturns` demanded the late end, so its gateway now dies before the boot, and its old faults must end the hold on time.
+**The same kind, on the radio.** A device that had been off for 30 s held for 115 s instead of 80, because its gateway was down at the end. The news that its boot is logged now comes with what is left of each long hold: the item `time left`, for firmware of revision 7. Older firmware cannot read a frame with that item, so for a minute such a device shares frames only with others that are owed one. Holding the output afresh would have served older firmware too, but changes the order of owners, and makes the last minute a brief hold. A device is not told while its building is paused, nor of a hold whose beginning the shard had yet to log; the shard's release still ends those. The test is `HoldThroughPowerCutTest.aLongHoldEndsOnTimeWithoutItsGatewayAfterAPowerCutThatIsOver`. `HoldTest.aLongHoldWhoseTimeRanOutWithoutAGatewayEndsSoonAfterThatReturns` demanded the late end, so its gateway now dies before the boot, and its old faults must end the hold on time. `LongHoldTest.aLongHoldsEndLeavesAloneARenewalThatWaitsAfterThen` needs the shard to end a hold, so there the news now dies with a gateway, which does not get it again from its roster.

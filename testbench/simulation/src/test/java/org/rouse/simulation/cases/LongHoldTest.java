@@ -68,6 +68,10 @@ class LongHoldTest {
                         + "; end")
                 .sample(1_000, "a/button", 1, "")
                 .fault("at: 30s, do: kill, target: device a/fan, for: 20s")
+                // The news of what is left dies with the gateway, so it is the shard that ends the hold.
+                .fault("at: 49s, do: slow-disk, target: coordinator 2, for: 4s")
+                .fault("at: 49s, do: slow-disk, target: coordinator 3, for: 4s")
+                .fault("at: 50300ms, do: kill, target: gateway a/gw, for: 5s")
                 .fault("at: 109s, do: slow-disk, target: coordinator 2, for: 3s")
                 .fault("at: 109s, do: slow-disk, target: coordinator 3, for: 3s")
                 .sample(110_000, "a/button", 2, "")
