@@ -53,6 +53,9 @@ They were weighed by reading the code, unless a result is given.
 - A stage is left out in its turn, but keeps its commit's place in the device's list. So left-out parts go by their time, and a restore keeps that.
 - The first design let only the step that moves wait for earlier stages. A put beneath a hold would then go early, and lose its order. The whole output waits.
 - The release of a hold that a reset `safety` put has ended is no left-out op, but an interlock can stop it too. At first that kept a blank device from joining for good.
+- A `safety` read that waited for a blank device's vote kept the bag, so the lesser delivery never bound, and the device never joined.
+  The independent model found that. Such a branch now waits without claims.
+- At first the request to join was the vote for any lasting command. Only `safety` needs that; the rest wait for a real vote.
 - An ordinary later stage has the same race, if the earlier device returns just before its turn. It now waits too, within its building.
 
 ## Costs

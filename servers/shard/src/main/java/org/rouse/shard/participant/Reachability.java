@@ -69,7 +69,7 @@ final class Reachability {
     }
 
     /**
-     * Whether the device is kept from joining, and these effects only give it commands that let it join or catch up. It cannot vote
+     * Whether the device is kept from joining, and these effects only give it commands that let it join, that catch it up, or that are for {@code safety}. It cannot vote
      * before it has joined, so its recent request to join stands for its vote, and its snapshot carries the commands.
      */
     boolean joinsBy(Branch branch, DeviceSpec device, List<Effect> effects) {
@@ -89,8 +89,9 @@ final class Reachability {
         if (joinOrder.waits(name)) {
             return joinOrder.wouldAdmit(name, ops) || (catchesUp && returning.keepsFromJoining(device));
         }
-        return returning.keepsFromJoining(device)
-                && !Lists.any(ops, op -> JoinSnapshots.isFleeting(context.plan(), op));
+        boolean cannotWait =
+                branch.urgency == Urgency.SAFETY && !Lists.any(ops, op -> JoinSnapshots.isFleeting(context.plan(), op));
+        return (catchesUp || cannotWait) && returning.keepsFromJoining(device);
     }
 
     void keptFromJoining(DeviceSpec device) {
@@ -351,6 +352,10 @@ final class Reachability {
         }
         if (state.mustJoin()) {
             return "the device has yet to join again";
+        }
+        if (asksToJoin(device.getName())) {
+            // A branch that asked for its vote would keep its catch-up from the bag.
+            return "the device has lost its memory, and has yet to catch up";
         }
         return silentSince.containsKey(device.getName()) || unanswered.isInDoubt(device.getName())
                 ? "the device does not answer"

@@ -14,6 +14,8 @@ import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine;
 import org.rouse.record.RecordLine;
 import org.rouse.record.RecordedOp;
+import org.rouse.rules.Owners;
+import org.rouse.rules.Priority;
 import org.rouse.site.Point;
 import org.rouse.tuples.Pattern;
 import org.rouse.verification.history.Commit;
@@ -181,10 +183,9 @@ public final class Votes {
         }
     }
 
-    /** A blank device can lock nothing. If it was left out before, its request to join is its vote for lasting commands. */
+    /** A blank device can lock nothing. If it was left out before, its request to join is its vote for its catch-up, and for {@code safety} commands. */
     private static boolean catchesUpByItsJoin(History history, CommittedPart part) {
         DeviceHistory device = part.device();
-        long begunUs = part.commit().begunUs();
         long decidedUs = part.commit().decidedUs();
         int joins = DeviceHistory.countUpTo(device.restores(), decidedUs);
         int wipes = DeviceHistory.countUpTo(device.wipes(), decidedUs);
@@ -193,9 +194,12 @@ public final class Votes {
                         && device.wipes().get(wipes - 1).atUs()
                                 >= device.restores().get(joins - 1).atUs());
         return isBlank
+                && (part.commit().isDelivery()
+                        || Owners.TIME_IS_UP.equals(part.commit().attempt().rule())
+                        || new Sources(history).priority(part.commit()) == Priority.SAFETY)
                 && part.ops().stream().allMatch(op -> op.writes() && device.role(op.tuple()) == Point.Role.ACTUATOR)
                 && history.commits().stream()
-                        .filter(commit -> commit.begunUs() <= begunUs)
+                        .filter(commit -> commit.begunUs() <= decidedUs)
                         .flatMap(commit -> commit.attempt().ops().stream())
                         .anyMatch(op -> op.isOwed() && op.bag().equals(device.name()));
     }
