@@ -29,6 +29,7 @@ public final class HoldTimers {
     private final Map<Long, Long> dueUsById = new HashMap<>();
     private long nextUs = Uptime.NEVER;
     private boolean reportsAll;
+    private boolean wasBlank;
 
     public HoldTimers(BoardServices board, Memory memory, ChangeLog changes, Sampler sampler) {
         this.board = board;
@@ -47,6 +48,11 @@ public final class HoldTimers {
     /** The time of a hold does not begin while it is {@code unbegun}, unless it counts from its stage's start. */
     public void tick(Predicate<Change.Holding> unbegun) {
         nextUs = Uptime.NEVER;
+        if (wasBlank && !memory.isBlank()) {
+            // The snapshot says what is left of each hold, and the shard goes by that.
+            dueUsById.clear();
+        }
+        wasBlank = memory.isBlank();
         if (memory.holds().all().isEmpty() && dueUsById.isEmpty()) {
             return;
         }
