@@ -37,6 +37,7 @@ final class FakeDrive {
     boolean answers = true;
     boolean refusesReads;
     boolean refusesWrites;
+    int refusesWritesAt = -1;
     long oneWayUs = 5_000;
     long syncUs = 3_000;
     boolean diskIsFull;
@@ -126,7 +127,7 @@ final class FakeDrive {
             char address = request.getChar();
             char operand = request.getChar();
             String table = function == 4 ? "INPUT " : "HOLDING ";
-            if (function == 6 ? refusesWrites : refusesReads) {
+            if (function == 6 ? (refusesWrites || address == refusesWritesAt) : refusesReads) {
                 answer.put((byte) (function | 0x80)).put((byte) 4);
             } else if (function == 6) {
                 writes.add(gateway + " " + table + (int) address + " " + List.of((int) operand));
