@@ -8,6 +8,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Inspection;
 
 class DescriptionTest extends ApiFixture {
@@ -27,5 +28,15 @@ class DescriptionTest extends ApiFixture {
                 .as(row.getName())
                 .containsExactlyInAnyOrderElementsOf(
                         row.getFields().stream().map(FieldDescriptor::getName).toList()));
+    }
+
+    @Test
+    @KnownBug(name = "openapi-lacks-the-lock-state-left-out", failsWith = "left-out")
+    void aLockMayBeLeftOut() throws Exception {
+        JsonNode states = new YAMLMapper()
+                .readTree(get("/openapi.yaml").get().body())
+                .at("/components/schemas/LockRow/properties/state/enum");
+
+        assertThat(states).extracting(JsonNode::asText).contains("waiting", "left-out");
     }
 }

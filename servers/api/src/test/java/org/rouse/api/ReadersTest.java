@@ -6,16 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.InputStream;
 import java.net.Socket;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.BagContents;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
@@ -195,6 +198,28 @@ class ReadersTest extends ApiFixture {
             assertThat(next.get().body().length()).isGreaterThan(LARGE_BYTES);
             assertThat(idle.getInputStream().readNBytes(LARGE_BYTES).length).isLessThan(LARGE_BYTES);
         }
+    }
+
+    @Test
+    @KnownBug(name = "stream-of-many-buildings-cannot-resume", failsWith = "the status of the resumed stream")
+    void aStreamOfTwelveHundredBuildingsResumesFromItsOwnId() throws Exception {
+        cluster.buildings = IntStream.range(1_000, 2_200)
+                .mapToObj(number -> "outpatient-clinic-north-" + number)
+                .toList();
+        String id;
+        try (Stream<String> lines = HTTP.send(request("viewer", "/v1/outcomes").build(), BodyHandlers.ofLines())
+                .body()) {
+            cluster.asked.take().answer(page(4, 0, 0));
+            id = lines.filter(line -> line.startsWith("id: "))
+                    .findFirst()
+                    .orElseThrow()
+                    .substring("id: ".length());
+        }
+        HttpResponse<InputStream> resumed = HTTP.send(
+                request("viewer", "/v1/outcomes").header("Last-Event-ID", id).build(), BodyHandlers.ofInputStream());
+        resumed.body().close();
+
+        assertThat(resumed.statusCode()).as("the status of the resumed stream").isEqualTo(200);
     }
 
     private void answerLargeRead() throws InterruptedException {

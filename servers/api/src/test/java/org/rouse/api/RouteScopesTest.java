@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,8 +20,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.ScopedRole;
 import org.rouse.coordinator.TokenGrant;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Inspection;
 import org.rouse.messages.proto.Op;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
@@ -245,5 +250,41 @@ class RouteScopesTest extends ApiFixture {
 
         assertThat(send("admin", "POST", "/v1/tokens", body).get().body()).contains("invalid", why);
         assertThat(cluster.tokens).hasSize(4);
+    }
+
+    @Test
+    @KnownBug(name = "out-of-service-reason-is-not-masked", failsWith = "secret-ward")
+    void theReasonForAnOrderOutOfServiceNamesNoZoneOutsideItsReadersScope() throws Exception {
+        cluster.tokens.put(
+                "nurse-secret", new TokenGrant("nurse", List.of(ScopedRole.parse("viewer@b1/ward")), null, false));
+        CompletableFuture<HttpResponse<String>> answer = send("nurse", "GET", "/v1/devices?building=b1", "");
+        Inspection.Builder rows = Inspection.newBuilder();
+        rows.addDevicesBuilder().setName("b1/ward/fan").setOutOfService("its motor is lent to b1/secret-ward/fan");
+        cluster.asked.take().answer(ShardReply.newBuilder().setInspection(rows));
+
+        assertThat(answer.get().body()).contains("its motor is lent").doesNotContain("secret-ward");
+    }
+
+    @Test
+    @KnownBug(name = "scoped-proof-needs-operator-on-its-sensor", failsWith = "may not operate")
+    void aProofNeedsOnlyTheRightToSeeItsSensor() throws Exception {
+        cluster.tokens.put(
+                "lab-secret",
+                new TokenGrant(
+                        "lab",
+                        List.of(ScopedRole.parse("operator@b1/lab"), ScopedRole.parse("viewer@b1/duct")),
+                        null,
+                        false));
+        CompletableFuture<HttpResponse<String>> answer = send("lab", "POST", "/v1/transactions?key=k", """
+                put b1/lab/fan ("speed", 80)
+                then when rd b1/duct/air ("proven", true) within 30s
+                put b1/lab/damper ("position", 100)
+                """);
+        while (!answer.isDone()) {
+            Optional.ofNullable(cluster.asked.poll(10, TimeUnit.MILLISECONDS))
+                    .ifPresent(asked -> asked.decide(Outcome.COMMITTED));
+        }
+
+        assertThat(answer.get().body()).contains("\"committed\"");
     }
 }

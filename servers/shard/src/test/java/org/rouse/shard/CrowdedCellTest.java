@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.GatewayItem;
@@ -303,6 +304,25 @@ class CrowdedCellTest {
                         "a/damper-" + index, GatewayItem.newBuilder().setPath(colliding)));
         campus.pass(5_100);
         assertThat(campus.alarms("a")).as("where frames collide").contains("too-slow smoke");
+    }
+
+    @Test
+    @KnownBug(name = "failed-comfort-round-shuts-out-safety", failsWith = "the votes of 200 devices")
+    void aComfortRoundThatRanOutOfTimeDoesNotRefuseSafety() {
+        gateway.mute.add("a/damper-0");
+        List<ShardReply> comfort = submit(ALL_DAMPERS, Urgency.COMFORT, 3_500);
+        campus.pass(4_000);
+        assertThat(decision(comfort).getOutcome()).isNotEqualTo(COMMITTED);
+        assertThat(prepared()).contains("a/damper-0");
+        gateway.mute.clear();
+        campus.pass(1_000);
+
+        List<ShardReply> safety = submit(ALL_DAMPERS, Urgency.SAFETY, 3_500);
+        campus.pass(4_000);
+
+        assertThat(decision(safety).getOutcome())
+                .as(decision(safety).getDetail())
+                .isEqualTo(COMMITTED);
     }
 
     private void muteDampers() {

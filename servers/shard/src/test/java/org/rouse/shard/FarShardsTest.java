@@ -7,8 +7,10 @@ import static org.rouse.shard.TestCampus.decision;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.GatewayItem;
 import org.rouse.messages.proto.Offer;
+import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.Urgency;
 
@@ -103,6 +105,27 @@ class FarShardsTest {
         campus.pass(1_000);
 
         assertThat(campus.gateway("a").told).contains("release a/fan");
+    }
+
+    @Test
+    @KnownBug(name = "restless-room-never-commits", failsWith = "the attempts to follow the room")
+    void aReadingThatChangesEverySecondIsCopiedToAFarBuilding() {
+        TestCampus far = new TestCampus("rule follow; when; rd a/co2 (\"v\", ?t); do; put b/fan (\"v\", ?t); end");
+        far.betweenShardsUs = 350_000;
+        far.measuresDelays = true;
+        far.log("a").commitUs = 700_000;
+        far.log("b").commitUs = 700_000;
+        far.pass(5_000);
+        far.gateway("a").sample("a/co2", 1);
+        far.pass(15_000);
+        assertThat(far.outcomes("follow")).as("with a steady reading").contains(Outcome.COMMITTED);
+        far.decisions.clear();
+        for (int reading = 2; reading <= 40; reading++) {
+            far.gateway("a").sample("a/co2", reading);
+            far.pass(1_000);
+        }
+
+        assertThat(far.outcomes("follow")).as("the attempts to follow the room").contains(Outcome.COMMITTED);
     }
 
     private static TestCampus farApart(String... rules) {

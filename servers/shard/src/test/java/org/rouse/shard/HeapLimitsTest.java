@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.rouse.messages.proto.Outcome.ABORTED;
 import static org.rouse.messages.proto.Outcome.COMMITTED;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Decisions;
 import org.rouse.messages.proto.ShardReply;
@@ -15,6 +17,8 @@ import org.rouse.messages.proto.Urgency;
 import org.rouse.messages.proto.Watch;
 import org.rouse.shard.state.HeapLimits;
 import org.rouse.shard.state.HeapQuota;
+import org.rouse.tuples.Tuple;
+import org.rouse.tuples.Value;
 
 /** No client can make a shard outgrow its part of the heap. */
 class HeapLimitsTest {
@@ -188,6 +192,17 @@ class HeapLimitsTest {
         campus.pass(2_000);
         assertThat(campus.outcomes("r")).containsExactly(ABORTED, COMMITTED);
         assertThat(campus.mayHaveMissed("r")).hasSize(1);
+    }
+
+    /** A number that does not fit a long keeps its digits in an object and an array of their own. */
+    @Test
+    @KnownBug(name = "stored-averages-fill-the-heap", failsWith = "the weight of an average")
+    void anAverageWithEighteenDecimalsWeighsMoreThanAShortNumber() {
+        int shortBytes = Tuple.of(Value.of(new BigDecimal("35.25"))).heapBytes();
+
+        assertThat(Tuple.of(Value.of(new BigDecimal("20.142857142857142857"))).heapBytes())
+                .as("the weight of an average")
+                .isGreaterThanOrEqualTo(shortBytes + 64);
     }
 
     private void share(HeapLimits heapLimits) {

@@ -7,10 +7,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
 import org.rouse.messages.proto.ShardReply;
+import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Urgency;
 
 /** A line that reads an actuator is not met while a hold keeps the output where it would not be: rd-passes-a-held-output. */
@@ -135,6 +137,24 @@ class HeldReadTest {
         campus = new TestCampus(0, 0, 5);
 
         assertThat(decide("rd a/fan ('v', _) under holds").getReason()).isEqualTo(Reason.INVALID);
+    }
+
+    @Test
+    @KnownBug(name = "why-calls-a-held-rd-met", failsWith = "the verdict on the held fan")
+    void whyDoesNotCallAReadOfAnotherBuildingsHeldOutputMet() {
+        TestCampus held = new TestCampus(
+                "rule vent; when; rd a/co2 (\"v\", > 1000); rd b/fan (\"v\", 0); do; put a/lamp (\"v\", 1); end");
+        held.submit("k", "hold b/fan (\"v\", 50)", Urgency.MANUAL);
+        held.pass(500);
+        held.gateway("a").sample("a/co2", 1_200);
+        held.pass(8_000);
+        List<ShardReply> why = held.ask("a", ShardRequest.newBuilder().setExplain("vent"));
+        held.pass(500);
+
+        assertThat(held.outcomes("vent")).doesNotContain(Outcome.COMMITTED);
+        assertThat(why.get(0).getExplanation().getItems(1).getVerdict())
+                .as("the verdict on the held fan")
+                .isNotEqualTo("met");
     }
 
     private void heldAtZero(String time) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.rules.Priority;
 import org.rouse.rules.RuleText;
 import org.rouse.site.Site;
@@ -236,6 +237,42 @@ class ReplayTest {
         assertThat(runs.get(0).against(runs.get(1)))
                 .extracting(ReplayRun.Difference::subject)
                 .containsExactly("note");
+    }
+
+    @Test
+    @KnownBug(name = "replay-ignores-out-of-service", failsWith = "what going on without the lamp changes")
+    void aDeviceThatWasOutOfServiceTakesNoPart() {
+        String rule =
+                "rule stale; when; rd b/co2 (\"ppm\", > 1000); do; put b/fan (\"speed\", 80); put b/lamp (\"on\", 1); end";
+        List<ReplayRun> runs = runs(
+                site(rule),
+                site(rule.replace("1); end", "1) if able; end")),
+                Renaming.NONE,
+                List.of(
+                        new ReplayRun.Reported(START.plusSeconds(14_300), "b/lamp", null, Value.of("out-of-service")),
+                        new ReplayRun.Reported(START.plusSeconds(14_340), "b/co2", "ppm", Value.of(1_100))));
+
+        assertThat(runs.get(0).against(runs.get(1)))
+                .as("what going on without the lamp changes")
+                .anyMatch(found -> found.subject().equals("b/fan.speed"));
+    }
+
+    @Test
+    @KnownBug(name = "replay-lets-commands-pass-a-new-latch", failsWith = "the commands that the new latch stops")
+    void aCommandThatResetNothingIsStoppedByALatchOfTheEditedSite() {
+        String rule = "rule purge; when; rd b/co2 (\"ppm\", > 1000); do; put b/fan (\"speed\", 80); end";
+        List<ReplayRun> runs = runs(
+                site(rule),
+                site(rule.replace("purge;", "purge; priority safety;")),
+                Renaming.NONE,
+                List.of(
+                        new ReplayRun.Reported(START.plusSeconds(10), "b/co2", "ppm", Value.of(1_100)),
+                        command("put b/fan (\"speed\", 20)")));
+
+        assertThat(runs.get(0).unplayed()).isEmpty();
+        assertThat(runs.get(1).unplayed())
+                .as("the commands that the new latch stops")
+                .hasSize(1);
     }
 
     private static ReplayRun.Input command(String lines) {

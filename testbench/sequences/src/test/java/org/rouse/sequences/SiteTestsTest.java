@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.site.SiteFiles;
 import org.rouse.site.SiteMistakes;
 import org.w3c.dom.Document;
@@ -290,6 +291,15 @@ class SiteTestsTest {
         assertThat(report.getDocumentElement().getAttribute("failures")).isEqualTo("1");
         assertThat(report.getElementsByTagName("failure").item(0).getTextContent())
                 .isEqualTo("a < b");
+    }
+
+    @Test
+    @KnownBug(name = "rule-tests-see-a-false-no-backup-alarm", failsWith = "no-backup")
+    void aCellWithABackupRaisesNoAlarm() throws IOException {
+        write("gateways.csv", "gateway,backup\na/gw,a/spare\na/spare,\nb/gw,\nc/gw,\n");
+        TestOutcome outcome = play("given a/room ('temp', 21) | expect no alarm for 1m");
+
+        assertThat(outcome.passed()).as(outcome.text(true)).isTrue();
     }
 
     private TestOutcome play(String lines) throws IOException {

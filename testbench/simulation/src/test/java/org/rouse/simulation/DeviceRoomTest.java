@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.Reason;
@@ -81,6 +82,14 @@ class DeviceRoomTest {
 
         assertThat(site.moves("b1/fan")).endsWith("(\"v\", 7)");
         assertThat(site.alarms("b1", "left-out")).isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = "full-slot-refuses-a-safety-put", failsWith = "the slot is full")
+    void lesserWorkLeavesSafetyRoomInASlot() {
+        fill(9, batch -> lines(8, n -> "put b1/door ('s0', 1)"));
+
+        commit(SAFETY, "put b1/door ('s0', 2); " + STOP);
     }
 
     /** The first of so many {@code comfort} transactions that does not commit. */

@@ -16,7 +16,10 @@ import org.rouse.coordinator.InstalledSite;
 import org.rouse.coordinator.MistakeException;
 import org.rouse.coordinator.recovery.RecoveryOrders;
 import org.rouse.hardware.MemoryFlash;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.ReadBag;
+import org.rouse.messages.proto.Recall;
+import org.rouse.messages.proto.ServiceOrder;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
@@ -271,6 +274,41 @@ class HarmfulEditTest {
                 .anyMatch(warning -> warning.startsWith("lamp of b1/desk keeps its value"));
         assertThat(apply(files("\"pump\", 0", "\"pump\", 1"), EditWaivers.NONE).warnings())
                 .noneMatch(warning -> warning.contains("b1/hours"));
+    }
+
+    @Test
+    @KnownBug(name = "out-of-service-device-needs-disarm", failsWith = "--disarm")
+    void aDeadUnitThatIsOutOfServiceIsReplacedWithoutConsent() {
+        EditedCampus unlisted = new EditedCampus(files(",[0-9a-f]{16},", ",,"), id -> new MemoryFlash());
+        unlisted.device("b1/lab/smoke", Action.JAM, true);
+        unlisted.pass(120);
+        ServiceOrder.Builder order = ServiceOrder.newBuilder()
+                .setDevice("b1/lab/smoke")
+                .setForMs(3_600_000)
+                .setBy("ann")
+                .setWhy("dead")
+                .setMayDisarm(true);
+        assertThat(unlisted.ask("b1", ShardRequest.newBuilder().setService(order))
+                        .getMistake())
+                .isEmpty();
+
+        assertThat(unlisted.await(new RecoveryOrders(unlisted.node()).replace("b1/lab/smoke", 2, "ann"))
+                        .changed())
+                .isTrue();
+    }
+
+    @Test
+    @KnownBug(name = "replace-drops-its-reason", failsWith = "stolen")
+    void theReasonForAReplacementIsOnRecord() {
+        EditedCampus unlisted = new EditedCampus(files(",[0-9a-f]{16},", ",,"), id -> new MemoryFlash());
+        unlisted.await(new RecoveryOrders(unlisted.node().because(() -> "stolen")).replace("b1/desk", 2, "ann"));
+
+        assertThat(unlisted.await(unlisted.node()
+                                .actions(Recall.newBuilder().setLimit(10).build()))
+                        .getActionsList())
+                .extracting(action -> action.getWhy())
+                .as("reasons, of which one says stolen")
+                .anyMatch(why -> why.contains("stolen"));
     }
 
     private void assertRefused(SiteFiles edit, EditWaivers editWaivers, String... why) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Acknowledge;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
@@ -178,6 +179,18 @@ class OwedThroughEditsTest {
         assertThat(leftOut())
                 .extracting(Alarm::getConditionId, Alarm::getSubject)
                 .containsExactly(id, "b1/blower");
+    }
+
+    @Test
+    @KnownBug(name = "unit-moved-in-two-edits-returns-to-service", failsWith = "out-of-service")
+    void aUnitThatMovesToAnotherBuildingInTwoEditsStaysOutOfService() {
+        service("b1/fan", 3600);
+        site.apply(LAMP, "", Map.of());
+        site.pass(5);
+        site.apply(LAMP + FAN.replace("b1/", "b2/"), "", Map.of("b2/fan", "b1/fan"));
+        site.pass(60);
+
+        assertThat(site.tuples("b2/health")).contains("(\"b2/fan\", \"out-of-service\")");
     }
 
     private Alarm leftOut() {

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.Protos;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.BagContents;
@@ -16,6 +17,7 @@ import org.rouse.messages.proto.HandBack;
 import org.rouse.messages.proto.Inspect;
 import org.rouse.messages.proto.Outcome;
 import org.rouse.messages.proto.ReadBag;
+import org.rouse.messages.proto.ServiceOrder;
 import org.rouse.messages.proto.ShardReply;
 import org.rouse.messages.proto.ShardRequest;
 import org.rouse.messages.proto.Submit;
@@ -129,6 +131,25 @@ class WiredPlantTest {
                 .hasSize(260)
                 .extracting(entry -> entry.getId())
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    @KnownBug(name = "dead-drive-still-stands-while-out-of-service", failsWith = "where the dead drive stands")
+    void aDeadDriveStandsNowhereThoughItIsOutOfService() {
+        AirHandler ahu = new AirHandler(1, 1);
+        ahu.commit("put b/ahu (\"out-0\", 80)");
+        pass(5);
+        ahu.ask(ShardRequest.newBuilder()
+                .setService(ServiceOrder.newBuilder()
+                        .setDevice(AHU)
+                        .setForMs(3_600_000)
+                        .setBy("ann")
+                        .setWhy("new belt")));
+        ahu.drive.cutPower(true);
+        pass(60);
+
+        assertThat(ahu.bag().getHealth()).isEqualTo("out-of-service");
+        assertThat(ahu.standing()).as("where the dead drive stands").isEmpty();
     }
 
     private void pass(int seconds) {

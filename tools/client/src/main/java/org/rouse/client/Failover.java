@@ -50,7 +50,9 @@ final class Failover {
     }
 
     Failover withPatience(Duration other) {
-        return new Failover(servers, other);
+        Failover copy = new Failover(servers, other);
+        copy.preferred.set(preferred.get());
+        return copy;
     }
 
     Failover withHeader(String header, String value) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -59,6 +60,26 @@ class ManyServersTest {
                     .isEqualTo("a part");
         }
         timeouts.release();
+    }
+
+    @Test
+    void otherPatienceKeepsTheServerThatAnsweredLast() {
+        List<Server> servers = servers(2);
+        List<Server> asked = new ArrayList<>();
+        Failover.Attempt<String> attempt = server -> {
+            asked.add(server);
+            if (server.equals(servers.get(0))) {
+                throw new SocketTimeoutException();
+            }
+            return "an answer";
+        };
+        Failover failover = new Failover(servers, Duration.ofMinutes(1));
+        failover.run(Duration.ZERO, attempt);
+        asked.clear();
+
+        failover.withPatience(Duration.ofMinutes(2)).run(Duration.ZERO, attempt);
+
+        assertThat(asked).containsExactly(servers.get(1));
     }
 
     private static List<Server> servers(int count) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.HandBack;
@@ -245,6 +246,19 @@ class MqttDevicesTest {
         ward.pass(2);
 
         assertThat(ward.lastPart()).isEqualTo(PartState.State.PENDING);
+    }
+
+    @Test
+    @KnownBug(name = "mqtt-proof-is-not-marked-no-vote", failsWith = "the marks on the proof")
+    void aProofOverMqttIsMarkedAsNoVote() {
+        Ward ward = new Ward(Style.LORAWAN);
+        Decision decision = ward.commit("put b/damper (\"position\", 1); then when " + READ + " within 30s" + DAMPER);
+
+        assertThat(decision.getOpsList())
+                .filteredOn(op -> op.getBag().equals("b/valve-0"))
+                .isNotEmpty()
+                .as("the marks on the proof")
+                .allMatch(op -> op.getNoVote());
     }
 
     private static final class Ward {

@@ -74,6 +74,10 @@ final class WebhookReceiver {
         pauseS = 0;
     }
 
+    long pauseS() {
+        return pauseS;
+    }
+
     /** Returns once a whole 2xx answer has come. */
     void post(String json) throws IOException {
         RequestBody body = RequestBody.create(json.getBytes(StandardCharsets.UTF_8), JSON);

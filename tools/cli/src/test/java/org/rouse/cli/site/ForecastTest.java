@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.rouse.coordinator.plans.SiteChangePreview;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.rules.ClockFace;
 import org.rouse.rules.Fitness;
 import org.rouse.site.Site;
@@ -176,6 +177,19 @@ class ForecastTest {
                 List.of(Fitness.OUT_OF_SERVICE.tuple("h/a/co2")));
 
         assertThat(firingOn(BEFORE, labs("h/a", "h/b", rules), bags)).containsExactly("top");
+    }
+
+    @Test
+    @KnownBug(name = "plan-omits-a-firing-that-resets-frees", failsWith = "the rules that fire at once")
+    void aWaitingRuleFiresIfItMayNowResetItsLatch() {
+        String rules = """
+                rule trip; priority safety; when; get h/log ("leak"); do; put h/valve ("v", 0); end
+                rule open; when; rd h/log (1); do; put h/valve ("v", 100); end
+                """;
+
+        assertThat(firingOn(pump(rules), pump(rules.replace("open;", "open; resets trip;")), Value.of(1), true))
+                .as("the rules that fire at once")
+                .contains("open");
     }
 
     private static List<String> firingOn(Site before, Site after, Map<String, List<Tuple>> bags) {

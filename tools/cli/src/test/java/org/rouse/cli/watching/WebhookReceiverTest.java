@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 
 class WebhookReceiverTest {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -26,12 +27,15 @@ class WebhookReceiverTest {
     private final List<HttpExchange> posts = new CopyOnWriteArrayList<>();
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private volatile int status = 204;
+    private volatile String retryAfter = "1";
+    private volatile int claimedBytes;
 
     WebhookReceiverTest() throws IOException {
         server.createContext("/", exchange -> {
             posts.add(exchange);
             exchange.getResponseHeaders().add("location", "/elsewhere");
-            exchange.getResponseHeaders().add("retry-after", "1");
+            exchange.getResponseHeaders().add("retry-after", retryAfter);
+            exchange.getResponseHeaders().add("content-length", String.valueOf(claimedBytes));
             exchange.sendResponseHeaders(status, -1);
             exchange.close();
         });
@@ -94,6 +98,40 @@ class WebhookReceiverTest {
         assertThatThrownBy(() -> new WebhookReceiver(url, PATIENCE))
                 .hasMessageContaining("webhook")
                 .hasMessageNotContaining("secret");
+    }
+
+    @Test
+    @KnownBug(name = "webhook-dies-on-a-large-retry-after", failsWith = "NumberFormatException")
+    void aHugeRetryAfterIsARefusalLikeAnyOther() {
+        WebhookReceiver receiver = new WebhookReceiver("http://" + address(), PATIENCE);
+        status = 503;
+        retryAfter = "1800000000000";
+
+        assertThatThrownBy(() -> receiver.post("{}"))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("503");
+        assertThat(receiver.pauseS()).isEqualTo(60);
+    }
+
+    @Test
+    @KnownBug(name = "webhook-ignores-a-retry-after-date", failsWith = "the pause")
+    void aRetryAfterThatIsADateIsObeyed() {
+        WebhookReceiver receiver = new WebhookReceiver("http://" + address(), PATIENCE);
+        status = 429;
+        retryAfter = "Fri, 31 Dec 2100 23:59:59 GMT";
+
+        assertThatThrownBy(() -> receiver.post("{}")).hasMessageContaining("429");
+        assertThat(receiver.pauseS()).as("the pause").isEqualTo(60);
+    }
+
+    @Test
+    @KnownBug(name = "webhook-repeats-for-ever-after-a-204", failsWith = "non-zero Content-Length")
+    void a204ThatClaimsABodyIsASuccess() throws IOException {
+        claimedBytes = 2;
+
+        new WebhookReceiver("http://" + address(), PATIENCE).post("{}");
+
+        assertThat(posts).hasSize(1);
     }
 
     private String address() {

@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.client.OpenAlarm;
 import org.rouse.client.Status;
+import org.rouse.knownbugs.KnownBug;
 
 @Timeout(60)
 class WebhookTest {
@@ -340,6 +342,45 @@ class WebhookTest {
         tell(Map.of());
 
         assertThat(bodies).isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = "fire-waits-behind-lesser-alarms", failsWith = "the fire is in the first post")
+    void theMostUrgentAlarmIsInTheFirstPost() throws Exception {
+        Map<String, OpenAlarm> open = new LinkedHashMap<>();
+        for (int filter = 0; filter < 250; filter++) {
+            open.put(
+                    "b1:" + filter,
+                    new OpenAlarm(
+                            "b1:" + filter,
+                            "b1",
+                            "raised",
+                            "filter-" + filter,
+                            "",
+                            null,
+                            1,
+                            false,
+                            true,
+                            false,
+                            false,
+                            null,
+                            null,
+                            "low",
+                            null,
+                            null,
+                            null,
+                            null,
+                            null,
+                            List.of()));
+        }
+        open.put("b2:1", new OpenAlarm("b2:1", "b2", "raised", "fire", "", null, 1));
+
+        tell(open);
+
+        assertThat(bodies).hasSize(3);
+        assertThat(bodies.get(0).contains("fire"))
+                .as("the fire is in the first post")
+                .isTrue();
     }
 
     /** The list that each post has an alarm in. */
