@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.rouse.cli.terminal.Exit;
 import org.rouse.cli.terminal.Terminal;
 import org.rouse.simulation.Traces;
+import org.rouse.simulation.owed.OwedTrial;
 import org.rouse.simulation.soak.Soak;
 import org.rouse.simulation.soak.StageVotes;
 import org.rouse.simulation.soak.Sweep;
@@ -75,6 +76,12 @@ public final class SoakCommand implements Callable<Integer> {
                     "Play loops, stages, holds, interlocks, settings and safety commands on a few shared outputs.")
     private boolean plant;
 
+    @Option(
+            names = "--owed",
+            description =
+                    "Play returning devices, waiting stages and rival events, and judge them by what was committed.")
+    private boolean owed;
+
     // Gives what 'rouse conform' replays. It is off because traces are large, and kept in memory until the run ends.
     // Turn it on
     // to check a port of the firmware. See journal/decisions/devices/chip-image.md.
@@ -116,6 +123,9 @@ public final class SoakCommand implements Callable<Integer> {
         if (plant && (sites || rooms || wired || rough || skipRough)) {
             throw Exit.badInput("--plant plays seeds of its own; leave out the other kinds");
         }
+        if (owed && (plant || sites || rooms || wired || rough || skipRough)) {
+            throw Exit.badInput("--owed plays seeds of its own; leave out the other kinds");
+        }
         if (out != null) {
             return playOne(out);
         }
@@ -145,7 +155,7 @@ public final class SoakCommand implements Callable<Integer> {
                                                         : wired
                                                                 ? (mqtt ? " --mqtt" : " --wired")
                                                                 : rooms ? " --rooms" : sites ? " --sites" : "")
-                                        + (plant ? " --plant" : "") + " --out DIR"));
+                                        + (plant ? " --plant" : owed ? " --owed" : "") + " --out DIR"));
         return totals.failed().isEmpty() ? Exit.FINE : Exit.FAILED;
     }
 
@@ -170,6 +180,9 @@ public final class SoakCommand implements Callable<Integer> {
     }
 
     private Soak.Verdict simulate(long seed, @Nullable Path folder) {
+        if (owed) {
+            return OwedTrial.run(seed, folder);
+        }
         if (plant) {
             return Soak.runPlant(seed, folder);
         }

@@ -94,11 +94,20 @@ final class PlantStory {
 
     /** A follow-up that carries out the stage's ops on these bags. */
     Attempt carriesOut(double decidedMs, Attempt origin, int stage, String... bags) {
+        return follows(decidedMs, origin, stage, stage, bags);
+    }
+
+    /** A follow-up that delivers what a later stage left out on this device. */
+    Attempt delivers(double decidedMs, Attempt origin, int stage, String device) {
+        return follows(decidedMs, origin, stage, RecordedOp.OWED + stage, device);
+    }
+
+    private Attempt follows(double decidedMs, Attempt origin, int stage, int number, String... bags) {
         List<RecordedOp> ops = origin.ops().stream()
                 .filter(op -> op.stage() == stage && List.of(bags).contains(op.bag()))
                 .map(op -> new RecordedOp(op.verb(), op.bag(), op.tuple(), nextId++, op.pattern(), 0, op.claim(), 0))
                 .toList();
-        return commit(null, null, decidedMs - 30, decidedMs, ops, new Attempt.Stage(origin.txn(), stage));
+        return commit(null, null, decidedMs - 30, decidedMs, ops, new Attempt.Stage(origin.txn(), number));
     }
 
     /** A client's commit that leaves out its first stage's commands to this device. */

@@ -236,8 +236,11 @@ final class Story {
     }
 
     private List<Violation> found(Check check) {
-        return check.run(new History(scenario(), RecordMerge.merge(List.of(lines()))))
-                .violations();
+        return check.run(history()).violations();
+    }
+
+    History history() {
+        return new History(scenario(), RecordMerge.merge(List.of(lines())));
     }
 
     /** It is proposed 4 ms before the decision. Its devices lock 20 ms before the decision, and apply and unlock 10 ms after, unless told otherwise. */
