@@ -85,20 +85,24 @@ public record OpenAlarm(
     public static Map<String, OpenAlarm> of(Status status) {
         Map<String, OpenAlarm> alarms = new LinkedHashMap<>();
         status.buildings().stream().flatMap(OpenAlarm::of).forEach(alarm -> alarms.putIfAbsent(alarm.key(), alarm));
+        status.buildings().stream()
+                .filter(Status.Building::outOfReach)
+                .map(building ->
+                        outOfReach(building, " from " + status.node() + ", though this client can see its buildings"))
+                .forEach(alarm -> alarms.putIfAbsent(alarm.key(), alarm));
         return alarms;
+    }
+
+    private static OpenAlarm outOfReach(Status.Building building, String ending) {
+        String site = Objects.requireNonNullElse(building.site(), "data-centres");
+        return new OpenAlarm(
+                null, building.name(), OUT_OF_REACH, site, "none of its coordinators can be reached" + ending, null, 1);
     }
 
     private static Stream<OpenAlarm> of(Status.Building building) {
         String name = building.name();
-        if (building.leader() == null && building.outOfReach()) {
-            return Stream.of(new OpenAlarm(
-                    null,
-                    name,
-                    OUT_OF_REACH,
-                    Objects.requireNonNullElse(building.site(), "data-centres"),
-                    "none of its coordinators can be reached, so its buildings and their alarms cannot be seen from here",
-                    null,
-                    1));
+        if (building.isUnseen()) {
+            return Stream.of(outOfReach(building, ", so its buildings and their alarms cannot be seen from here"));
         }
         if (building.leader() == null) {
             return Stream.of(

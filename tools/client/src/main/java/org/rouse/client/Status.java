@@ -28,7 +28,7 @@ public record Status(
     /** The buildings of the site, and those that only an earlier site had, but for any that are out of reach. */
     public List<String> buildingsWithHistory() {
         Set<String> hidden = buildings.stream()
-                .filter(Building::outOfReach)
+                .filter(Building::isUnseen)
                 .map(Building::name)
                 .collect(Collectors.toSet());
         return Stream.concat(
@@ -71,6 +71,7 @@ public record Status(
                         : other.buildings.stream()
                                 .filter(theirs -> theirs.name.equals(own.name) && theirs.leader != null)
                                 .findAny()
+                                .map(theirs -> own.outOfReach ? theirs.asOutOfReach() : theirs)
                                 .orElse(own))
                 .toList();
         return new Status(
@@ -143,7 +144,43 @@ public record Status(
             List<Alarm> alarms,
             List<Shelving> shelvings,
             List<String> routes,
-            @Nullable List<BlockedRule> blockedRules) {}
+            @Nullable List<BlockedRule> blockedRules) {
+
+        /** One that is out of reach has a leader here if the client has asked the other side of the line. */
+        public boolean isUnseen() {
+            return outOfReach && leader == null;
+        }
+
+        private Building asOutOfReach() {
+            return new Building(
+                    name,
+                    site,
+                    moving,
+                    true,
+                    members,
+                    leader,
+                    waitingFor,
+                    term,
+                    siteVersion,
+                    devices,
+                    joined,
+                    cells,
+                    cellsServed,
+                    rules,
+                    undecided,
+                    pendingParts,
+                    committed,
+                    aborted,
+                    health,
+                    gatewayReleases,
+                    radioVersions,
+                    timeZone,
+                    alarms,
+                    shelvings,
+                    routes,
+                    blockedRules);
+        }
+    }
 
     /** A rule or loop that is due and cannot commit. */
     public record BlockedRule(

@@ -2,6 +2,7 @@ package org.rouse.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -35,12 +36,17 @@ class DividedClusterTest {
                 new RouseClient(listsTheSiteFirst ? List.of(site, centre) : List.of(centre, site), "secret");
 
         for (int look = 0; look < 3; look++) {
-            assertThat(client.status().buildings()).hasSize(2).allMatch(building -> building.leader() != null);
+            Status status = client.status();
+            assertThat(status.buildings()).hasSize(2).allMatch(building -> building.leader() != null);
+            assertThat(OpenAlarm.of(status).values())
+                    .as("the alarm for the line")
+                    .extracting(OpenAlarm::kind, OpenAlarm::building)
+                    .containsExactly(tuple(OpenAlarm.OUT_OF_REACH, "clinic"));
         }
     }
 
     private static String building(String name, boolean isInReach) {
-        return "{\"name\": \"%s\", \"out_of_reach\": %b, \"leader\": %s}"
+        return "{\"name\": \"%s\", \"out_of_reach\": %b, \"leader\": %s, \"alarms\": []}"
                 .formatted(name, !isInReach, isInReach ? "\"coordinator-1\"" : "null");
     }
 

@@ -96,9 +96,7 @@ public final class HistoryCommand implements Callable<Integer> {
                             + " is not whole. Old acknowledgements and edits make room for new ones, and a backup has no history.");
         }
         Set<String> unseen = new TreeSet<>(actions.missing());
-        status.buildings().stream()
-                .filter(Status.Building::outOfReach)
-                .forEach(building -> unseen.add(building.name()));
+        status.buildings().stream().filter(Status.Building::isUnseen).forEach(building -> unseen.add(building.name()));
         if (!unseen.isEmpty()) {
             output.progress("This is not all: these are kept at a site that cannot be reached: "
                     + String.join(", ", unseen) + ".");
