@@ -227,16 +227,16 @@ final class EarlyEventFilter {
             lines.forget();
         }
         List<Effect> awaited = trigger.inputs.awaited();
+        long nowUs = context.steadyUs();
         if (lines.isBlank()) {
             admitted = isFirst ? loggedAdmissions() : Set.of();
-            lines.see(bags, awaited, isFirst ? unchangedSinceUs() : context.steadyUs());
-        } else if (sampler != null
-                && onTrial.isEmpty()
-                && lines.eventLines.stream().allMatch(line -> line.bag().equals(trigger.changed))) {
-            // One device's samples are heard in their true order, and its earlier events have been judged.
-            lines.amend(bags, awaited);
+            lines.see(bags, awaited, trigger.changed, isFirst ? unchangedSinceUs() : nowUs, nowUs, false);
         } else {
-            lines.see(bags, awaited, changedByUs(sampler));
+            // One device's samples are heard in their true order, and its earlier events have been judged.
+            boolean isBeforeAllEvents = sampler != null
+                    && onTrial.isEmpty()
+                    && lines.eventLines.stream().allMatch(line -> line.bag().equals(trigger.changed));
+            lines.see(bags, awaited, trigger.changed, changedByUs(sampler), nowUs, isBeforeAllEvents);
         }
         lines.forgetBefore(lines.eventLines.stream()
                 .mapToLong(line -> trigger.firings.watermarks.of(line.bag()))

@@ -50,6 +50,11 @@ final class EventOrder {
 
     private @Nullable Failure failure;
 
+    /** The hold, latch or interlock that last stopped a round. */
+    private @Nullable Progress hold;
+
+    private boolean isHoldInSight;
+
     /** The rival for which the rule last found that it had to wait. */
     private @Nullable Trigger heldBy;
 
@@ -58,8 +63,12 @@ final class EventOrder {
     /** An older event, and its rule. */
     private record Rival(Trigger trigger, Effect.Take event) {}
 
-    /** What last stopped a firing, and where. */
-    private record Failure(@Nullable OwedFiring firing, Reason reason, String bag) {}
+    /**
+     * What last stopped a firing, and where.
+     *
+     * @param wasAsked false if the firing only waited for that bag, and had asked it for no vote
+     */
+    private record Failure(@Nullable OwedFiring firing, Reason reason, String bag, boolean wasAsked) {}
 
     EventOrder(Trigger trigger) {
         this.trigger = trigger;
@@ -115,8 +124,13 @@ final class EventOrder {
 
     void aborted(HomeTransaction firing, Decision decision) {
         if (!firing.wasCancelled()) {
-            failure = new Failure(trigger.owed, decision.getReason(), decision.getBag());
+            failure = failureOf(firing, decision.getReason(), decision.getBag());
         }
+    }
+
+    void held(Progress why) {
+        hold = why;
+        isHoldInSight = why.getInterlock().isEmpty() && HeldOutputs.isKept(context, why.getBag());
     }
 
     /** A firing has been bound or has ended, after the rule's own review has been put on the agenda. */
@@ -238,16 +252,66 @@ final class EventOrder {
         HomeTransaction firing = trigger.foremost();
         Progress hindrance = firing == null ? null : firing.hindrance();
         Failure last = lastFailure();
-        if (trigger.wasHeld || (last != null && !isShared(last.reason, last.bag, newer))) {
+        if (awaitsItsButtonsJoin()) {
+            return true;
+        }
+        if ((trigger.wasHeld && !isHoldOver())
+                || (last != null && !isShared(last.reason, last.bag, newer) && !isOver(last))) {
             return false;
         }
+        String sleeper = firing == null ? null : firing.awaitedSleeper();
+        if (sleeper != null) {
+            return trigger.taken.contains(sleeper) || newer.order.needs(sleeper);
+        }
         if (firing != null) {
-            return hindrance == null || isShared(hindrance.getReason(), hindrance.getBag(), newer);
+            return hindrance == null
+                    || (hindrance.getHeld() && isHoldOver())
+                    || isShared(hindrance.getReason(), hindrance.getBag(), newer)
+                    || (hindrance.getReason() == Reason.UNREACHABLE && last != null && isOver(last));
         }
         if (heldBy != null && !heldBy.equals(newer) && heldBy.owed != null) {
             return asked.add(trigger) && heldBy.order.isOnItsWayFor(newer, asked);
         }
         return !trigger.isRationed && trigger.standstill() == null;
+    }
+
+    /**
+     * A wait for a bag ends when that is back, or a round has got past it. After an outage, each rule has waited for its own button. A device
+     * that has failed to vote gets no such credit, since one that answers only probes would hold the newer event up for ever.
+     */
+    private boolean isOver(Failure last) {
+        if (last.wasAsked) {
+            return false;
+        }
+        if (last.reason == Reason.NOK) {
+            return trigger.wasHeld && hold != null && hold.getBag().equals(last.bag) && isHoldOver();
+        }
+        return isBound() || (last.reason == Reason.UNREACHABLE && trigger.firings.home.couldVote(last.bag));
+    }
+
+    /** Only a round can tell that an interlock, or another building's hold, has ceased to object. */
+    private boolean isHoldOver() {
+        return isBound() || (hold != null && isHoldInSight && !HeldOutputs.isKept(context, hold.getBag()));
+    }
+
+    private boolean isBound() {
+        HomeTransaction firing = trigger.foremost();
+        return firing != null && firing.takes() != null;
+    }
+
+    /** After a pause every button must join again, and the order of the joins is chance. */
+    private boolean awaitsItsButtonsJoin() {
+        OwedFiring owed = trigger.owed;
+        return owed != null
+                && context.steadyUs() - owed.sinceUs < LongWaits.JOINS_US
+                && Lists.any(
+                        trigger.taken,
+                        bag -> context.plan().devices().containsKey(bag)
+                                && context.state().device(bag).mustJoin());
+    }
+
+    private Failure failureOf(HomeTransaction firing, Reason reason, String bag) {
+        return new Failure(trigger.owed, reason, bag, firing.lostAVoteAt(bag));
     }
 
     private boolean isShared(Reason reason, String bag, Trigger newer) {
@@ -260,8 +324,8 @@ final class EventOrder {
     private @Nullable Failure lastFailure() {
         HomeTransaction firing = trigger.foremost();
         Progress hindrance = firing == null ? null : firing.hindrance();
-        if (hindrance != null && hindrance.getReason() == Reason.UNREACHABLE) {
-            failure = new Failure(trigger.owed, Reason.UNREACHABLE, hindrance.getBag());
+        if (firing != null && hindrance != null && hindrance.getReason() == Reason.UNREACHABLE) {
+            failure = failureOf(firing, Reason.UNREACHABLE, hindrance.getBag());
         }
         return failure != null && trigger.owed != null && trigger.owed.equals(failure.firing) ? failure : null;
     }

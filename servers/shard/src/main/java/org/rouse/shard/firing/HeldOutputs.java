@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.Protos;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Op;
+import org.rouse.messages.proto.PointSpec;
 import org.rouse.messages.proto.Verb;
 import org.rouse.rules.Line;
 import org.rouse.rules.matching.Bags;
@@ -102,6 +104,19 @@ public final class HeldOutputs implements Bags {
             }
         }
         return false;
+    }
+
+    /** Whether a hold or a latch is in force on this device of the building. */
+    static boolean isKept(LeaderContext context, String bag) {
+        DeviceSpec device = context.plan().devices().get(bag);
+        return device != null
+                && Lists.any(
+                        device.getPointsList(),
+                        point -> point.getRole() == PointSpec.Role.ACTUATOR
+                                && !context.outputs()
+                                        .get(bag, point.getName())
+                                        .keepers()
+                                        .isEmpty());
     }
 
     /** The output that the line reads, unless nothing but its base value can bear on the line. */

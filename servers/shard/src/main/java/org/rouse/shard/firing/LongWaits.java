@@ -12,7 +12,7 @@ final class LongWaits {
     static final String SLOWED = "the rule is slowed to spare this device's battery";
 
     /** After a pause, the devices that work have joined again within this. */
-    private static final long JOINS_US = 10_000_000;
+    static final long JOINS_US = 10_000_000;
 
     /** Each match is to be on record within 30 s. */
     private static final long SLOWED_US = 25_000_000;

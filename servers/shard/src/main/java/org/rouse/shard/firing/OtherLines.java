@@ -43,6 +43,7 @@ final class OtherLines {
     /** The other lines, unless they need a value of an event. */
     private final @Nullable List<Line> apart;
 
+    private final ChangeDates changes;
     private final ArrayDeque<Sight> sights = new ArrayDeque<>(2);
     private boolean hasSeenALongList;
     private boolean hasOverflowed;
@@ -81,6 +82,7 @@ final class OtherLines {
                                 && !line.variables().isEmpty()
                                 && ofEvents.containsAll(line.variables())));
         apart = Lists.any(rest, line -> !Collections.disjoint(line.variables(), ofEvents)) ? null : rest;
+        changes = new ChangeDates(rest, ofEvents, eventLines.size() == 1);
     }
 
     boolean isBlank() {
@@ -101,19 +103,26 @@ final class OtherLines {
         }
     }
 
-    /** Notes what the bags show from this time on. That is never before the last change that it has noted. */
-    void see(Bags bags, List<Effect> awaited, long fromUs) {
+    /**
+     * Notes what the bags show since a change of this one. They have not shown it since before any change that was heard earlier.
+     *
+     * @param isBeforeAllEvents whether the change comes before every event that has yet to be heard of, whatever their dates
+     */
+    void see(Bags bags, List<Effect> awaited, String changed, long atUs, long nowUs, boolean isBeforeAllEvents) {
+        changes.note(bags, this::tuplesOf, changed, atUs, nowUs);
+        if (changes.wasOvertaken(changed, atUs)) {
+            sights.clear();
+        }
         Shown shown = look(bags, awaited);
         Sight last = sights.peekLast();
-        if (last == null || !last.writes.isEmpty() || !shown.equals(last.shown)) {
+        long fromUs = changes.latestBesideUs(changed);
+        if (last != null && isBeforeAllEvents && fromUs <= last.fromUs) {
+            sights.removeLast();
+            sights.add(new Sight(last.fromUs, shown, last.writes));
+        } else if (last == null || !last.writes.isEmpty() || !shown.equals(last.shown)) {
+            fromUs = last != null && isBeforeAllEvents ? fromUs : Math.max(fromUs, atUs);
             sights.add(new Sight(last == null ? fromUs : Math.max(fromUs, last.fromUs), shown, new ArrayList<>(0)));
         }
-    }
-
-    /** Notes a change that comes before every event that has yet to be heard of. */
-    void amend(Bags bags, List<Effect> awaited) {
-        Sight last = sights.removeLast();
-        sights.add(new Sight(last.fromUs, look(bags, awaited), last.writes));
     }
 
     /** No event from before this time can still come. */
@@ -131,6 +140,7 @@ final class OtherLines {
 
     void forget() {
         sights.clear();
+        changes.forget();
         hasSeenALongList = false;
         hasOverflowed = false;
     }

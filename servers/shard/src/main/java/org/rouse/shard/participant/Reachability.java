@@ -336,7 +336,9 @@ final class Reachability {
         return silentSince;
     }
 
-    private @Nullable String absence(DeviceSpec device) {
+    /** Why the device could not vote now, or null. */
+    @Nullable
+    String absence(DeviceSpec device) {
         if (cells.halted().containsKey(device.getCell())) {
             return "its cell " + device.getCell() + " is halted";
         }

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An event is judged by when it occurred, whatever became of its report or its leader. */
@@ -24,7 +25,7 @@ class EventDatesTest {
     @ValueSource(strings = {KEY_IS_ON, "rd b/key ('v', 1)", "rd a/level ('v', < 50)", "rd a/fan ('v', 0)"})
     void aNewLeaderServesEveryPressThatWaited(String other) {
         Played played = lift("a/panel", other)
-                .request(1_000, "hold", NORMAL, "hold a/fan ('v', 0)")
+                .request(1_000, "hold", NORMAL, lines("hold a/fan ('v', 0)"))
                 .fault("at: 4s, do: jam, target: device a/lift, for: 10s")
                 .sample(5_000, "a/panel", 1, "")
                 .sample(5_200, "a/panel", 2, "")
@@ -52,7 +53,7 @@ class EventDatesTest {
     @ValueSource(strings = {"rd b/key ('v', 1)", "rd a/fan ('v', 0)", "rd clock ('hour', >= 0)"})
     void aPressDuringAFailoverCounts(String other) {
         Played played = lift("a/panel", other)
-                .request(1_000, "hold", NORMAL, "hold a/fan ('v', 0)")
+                .request(1_000, "hold", NORMAL, lines("hold a/fan ('v', 0)"))
                 .fault("at: 7s, do: kill, target: leader a, for: 5s")
                 .sample(7_030, "a/panel", 1, "")
                 .play(30);
@@ -84,6 +85,64 @@ class EventDatesTest {
                 .play(30);
 
         assertThat(stories(played)).containsExactly("discarded");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a/both, key", "a/apart, v"})
+    void aPressDuringSmokeIsEarlyThoughItsKeyIsHeardAfterTheSmokeClears(String device, String point) {
+        Played played = heardLate("rd " + device + " ('" + point + "', 1); rd a/level ('v', 0)")
+                .sample(3_000, "a/level", 1, "")
+                .sample(10_100, device, point, 1)
+                .sample(11_200, "a/both", 1, "")
+                .sample(12_500, "a/level", 0, "")
+                .sample(20_000, "a/both", 2, "")
+                .play(30);
+
+        assertThat(played.moves("a/lift")).containsExactly(2L);
+    }
+
+    @Test
+    void aPressDuringAHoldIsEarlyThoughItsKeyIsHeardAfterTheHoldEnds() {
+        Played played = heardLate("rd a/both ('key', 1); rd a/fan ('v', 0)")
+                .request(3_000, "hold", NORMAL, lines("hold a/fan ('v', 5) for 9s"))
+                .sample(10_100, "a/both", "key", 1)
+                .sample(11_200, "a/both", 1, "")
+                .sample(20_000, "a/both", 2, "")
+                .play(30);
+
+        assertThat(played.moves("a/fan")).containsExactly(5L, 0L);
+        assertThat(played.moves("a/lift")).containsExactly(2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rd a/level ('v', < 50)", "rd a/level ('v', ?x); if ?x < 50"})
+    void aReadingThatFitsThroughoutDoesNotMakeALateKeyLater(String level) {
+        Played played = heardLate("rd a/both ('key', 1); " + level)
+                .sample(10_100, "a/both", "key", 1)
+                .sample(11_200, "a/both", 1, "")
+                .sample(12_500, "a/level", 10, "")
+                .play(30);
+
+        assertThat(played.moves("a/lift")).containsExactly(1L);
+    }
+
+    /** In the order in which they are heard, the readings meet the lines throughout. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "rd a/both ('key', 0); or a/level ('v', 1)",
+                "rd a/both ('key', ?x); rd a/level ('v', ?y); if ?x <= ?y",
+                "rd a/both ('key', ?x); rd a/level ('v', ?y); if ?x * ?n <= ?y"
+            })
+    void aPressBetweenTwoReadingsThatAreHeardInTheWrongOrderIsEarly(String other) {
+        Played played = heardLate(other)
+                .sample(10_100, "a/both", "key", 1)
+                .sample(11_200, "a/both", 1, "")
+                .sample(12_500, "a/level", 1, "")
+                .sample(20_000, "a/both", 0, "")
+                .play(30);
+
+        assertThat(stories(played)).containsExactly("discarded", "committed");
     }
 
     @Test
@@ -150,6 +209,18 @@ class EventDatesTest {
         }
 
         assertThat(stage.play(70).moves("a/lift")).containsExactly(1L);
+    }
+
+    /** What a/both and a/apart show from 10 s on is not heard before 13 s. */
+    private Stage heardLate(String other) {
+        return lift("a/both", other)
+                .eventLasting("a/both", 60)
+                .inItsOwnCell("a/gw-2")
+                .withSensor("a/both", "key")
+                .device("a/apart", "sensor", "0")
+                .inItsOwnCell("a/gw-3")
+                .fault("at: 10s, do: jam, target: device a/apart, for: 3s")
+                .fault("at: 10s, do: jam, target: device a/both, for: " + (other.contains("apart") ? 6 : 3) + "s");
     }
 
     private Stage longList() {

@@ -305,7 +305,7 @@ class PausedTimersTest {
         return failsOver ? stage.fault("at: 43s, do: kill, target: leader a, for: 5s") : stage;
     }
 
-    private static void pause(SimulatedCampus campus) {
+    static void pause(SimulatedCampus campus) {
         campus.note(FaultLine.Target.BUILDING, "a", "pause", true);
         CompletableFuture<?> unused = orders(campus).pause(List.of("a"), "ann", "a drill");
     }
@@ -318,7 +318,7 @@ class PausedTimersTest {
         CompletableFuture<?> unused = campus.request("a", request);
     }
 
-    private static void resume(SimulatedCampus campus) {
+    static void resume(SimulatedCampus campus) {
         CompletableFuture<?> unused = orders(campus)
                 .compare(List.of("a"), false)
                 .thenCompose(found -> orders(campus)

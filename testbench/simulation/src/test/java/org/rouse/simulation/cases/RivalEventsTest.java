@@ -1,6 +1,7 @@
 package org.rouse.simulation.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.rouse.rules.Priority.MANUAL;
 import static org.rouse.simulation.cases.HeldOutputTest.lines;
 
 import java.nio.file.Path;
@@ -8,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.knownbugs.KnownBug;
 
@@ -79,6 +81,80 @@ class RivalEventsTest {
                 .play(60);
 
         assertThat(played.moves("a/pump")).containsExactly(1L, 0L);
+    }
+
+    /** Each rule finds its own button unreachable for a while, which must not count against it later. */
+    @ParameterizedTest
+    @CsvSource({
+        "a/start, stop, leader a, 15100",
+        "a/start, kill, leader a, 12000",
+        "a/start, kill, gateway a/gw, 9000",
+        "a/start, kill, gateway a/gw, 14000",
+        "b/start, kill, leader b, 12000"
+    })
+    void aSecondStopDoesNotPassTheStartAfterAnOutage(String start, String fault, String target, int atMs) {
+        Played played = pump(start, "a/stop", "", "")
+                .eventLasting("b/start", 60)
+                .fault("at: 4s, do: jam, target: device a/pump, for: 12600ms")
+                .fault("at: " + atMs + "ms, do: " + fault + ", target: " + target + ", for: 5s")
+                .sample(4_300, "a/stop", 0, "")
+                .sample(5_500, start, 1, "")
+                .sample(6_800, "a/stop", 0, "")
+                .play(60);
+
+        assertThat(played.moves("a/pump")).endsWith(1L, 0L);
+    }
+
+    @Test
+    void twoButtonsKeepTheirOrderThoughAHoldHasKeptBoth() {
+        Played played = devices()
+                .rules(lines(
+                        "rule stop; when; get a/stop ('v', 0); do; rd a/pump ('v', < 2); put a/pump ('v', 0); end"))
+                .rules(lines(
+                        "rule start; when; get a/start ('v', 1); do; rd a/pump ('v', < 2); put a/pump ('v', 1); end"))
+                .request(3_000, "hold", MANUAL, lines("hold a/pump ('v', 5) for 9s"))
+                .sample(4_300, "a/stop", 0, "")
+                .sample(5_500, "a/start", 1, "")
+                .sample(6_800, "a/stop", 0, "")
+                .play(60);
+
+        assertThat(played.moves("a/pump")).endsWith(1L, 0L);
+    }
+
+    @Test
+    void aStopDoesNotWaitForASleeperThatOnlyAnotherButtonsRuleNeeds() {
+        Played played = pump("a/start", "a/stop", "", "put a/sleeper ('v', 1);")
+                .withoutWakeReceiver()
+                .wakePeriodS(10)
+                .actuators("a/sleeper")
+                .fault("at: 12s, do: kill, target: device a/sleeper, for: 60s")
+                .sample(22_000, "a/start", 1, "")
+                .sample(23_000, "a/stop", 0, "")
+                .play(60);
+
+        assertThat(played.commits("stop")).singleElement().matches(stop -> stop.decidedUs() < 24_000_000);
+    }
+
+    @Test
+    void pressesOfAPauseKeepTheirOrderWhicheverButtonJoinsFirst() {
+        Stage stage = new Stage(folder).at(10_000, PausedTimersTest::pause).at(20_000, PausedTimersTest::resume);
+        for (int n = 0; n < 6; n++) {
+            stage.eventForGood("a/stop-" + n)
+                    .eventForGood("a/start-" + n)
+                    .actuators("a/pump-" + n)
+                    .rules(lines(("rule start-N; when; get a/start-N ('v', _); do; put a/pump-N ('v', 1); end; "
+                                    + "rule stop-N; when; get a/stop-N ('v', _); do; put a/pump-N ('v', 0); end")
+                            .replace("N", String.valueOf(n))))
+                    .sample(12_000 + 40L * n, "a/start-" + n, 1, "")
+                    .sample(15_000 + 40L * n, "a/stop-" + n, 1, "");
+        }
+
+        // The check of snapshots does not know that lasting events outlive a pause.
+        Played played = stage.playUnjudged(50);
+
+        for (int n = 0; n < 6; n++) {
+            assertThat(played.moves("a/pump-" + n)).as("the moves of pump " + n).endsWith(1L, 0L);
+        }
     }
 
     @Test

@@ -11,7 +11,6 @@ import static org.rouse.scenario.Fault.Action.WIPE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.scenario.Fault;
 
 /** What seeds of {@code rouse soak --owed} have found, each cut down to the steps that it needs. */
@@ -35,7 +34,6 @@ class OwedFindsTest {
     }
 
     @Test
-    @KnownBug(name = "second-stop-passes-a-start", failsWith = "never-reordered")
     void aSecondStopDoesNotPassTheStartBetweenTheTwo() {
         keepsEveryPromise(plant("a/pump")
                 .device("a/on", "a/gw", false)
@@ -52,7 +50,6 @@ class OwedFindsTest {
     }
 
     @Test
-    @KnownBug(name = "late-reading-admits-an-early-press", failsWith = "was early")
     void aPressDuringAHoldIsEarlyThoughItsKeyIsHeardAfterTheRelease() {
         keepsEveryPromise(panelThatIsHeardLate("a/fan")
                 .ask(3_000, MANUAL, "hold a/fan ('v', 5)")
@@ -60,7 +57,6 @@ class OwedFindsTest {
     }
 
     @Test
-    @KnownBug(name = "late-reading-admits-an-early-press", failsWith = "was early")
     void aPressDuringSmokeIsEarlyThoughItsKeyIsHeardAfterTheSmokeClears() {
         keepsEveryPromise(
                 panelThatIsHeardLate("a/smoke").show(3_000, "a/smoke", "v", 1).show(12_500, "a/smoke", "v", 0));
