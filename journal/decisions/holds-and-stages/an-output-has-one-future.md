@@ -72,5 +72,6 @@ They were weighed by reading the code, unless a result is given.
   "beneath that one" needs new firmware.
 - For the same reason a hold that a newer one has passed stays owed. When the newer is released, the output shows what lies beneath
   both until the delivery, a fraction of a second later.
-- A welcome is up to a second old, and older if the radio delays it.
+- A welcome's timed holds are up to a second old, and older if the radio delays it. Other welcomes are kept until the shard outdates
+  them: when every welcome lapsed after a second, many far actuators of `SentValueTest` no longer voted once.
 - A blank device takes two stages of one commit in one snapshot.

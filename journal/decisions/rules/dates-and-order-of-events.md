@@ -18,7 +18,7 @@ One flag for each rule, saying that every logged event has been judged, would ha
 | Only refuse an old offer, so that the device is asked. | It stops an expired event, but not an early one, and leaves trends and limits misdated. |
 | Take the stamp's age for a doubt, always. | A brief that was itself held up leaves the device's clock behind for ten minutes. Every good badge would then expire on arrival. |
 | Ask the device for each event's age. | Exact, but a round trip for each press and a new radio protocol. |
-| **Take a frame that is over 1.5 s late for lost, and tell the clock again. Use a lesser age as an event's doubt.** | Chosen. The repeat has a true age. After a second of old stamps the samples pass with their doubt, so a device that cannot hear is not silenced. |
+| **Take a frame with an event that is over 1.5 s late for lost, and tell the clock again. Use a lesser age as an event's doubt.** | Chosen. The repeat has a true age. After a second of old stamps the samples pass with their doubt, so a device that cannot hear is not silenced. Readings always do: repeating them too collapsed the full cell of `JammedCellTest`. |
 
 A frame has a stamp only if it has an offer. For the others the gateway goes by its driver: by the date on the frame, and by the driver's silence.
 **Still open:** a frame with no offer, or from a device that has yet to answer this gateway, which the mesh itself holds up. Only a change of the protocol could date that. Its event cannot be served after it has expired, since the device is asked, but it may pass for less early than it was.

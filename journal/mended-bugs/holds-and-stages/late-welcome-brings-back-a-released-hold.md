@@ -6,7 +6,7 @@
 
 **Cause.** The gateway and the shard both repeated the first welcome for the same nonce.
 
-**Fix.** A gateway keeps a welcome for a second. If the device has fallen behind, the shard voids that welcome, delivers, and lets it join anew. See [An output has one future](../../decisions/holds-and-stages/an-output-has-one-future.md).
+**Fix.** The shard tells the gateway when a welcome has gone stale, and the gateway asks again. If the device has fallen behind, the shard voids that welcome, delivers, and lets it join anew. See [An output has one future](../../decisions/holds-and-stages/an-output-has-one-future.md).
 
 **Cost.** Two more incarnations. A gateway of 0.5.0 repeats its welcome until it is upgraded.
 

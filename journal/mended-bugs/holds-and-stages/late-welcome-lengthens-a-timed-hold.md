@@ -6,7 +6,7 @@
 
 **Cause.** The gateway repeated a welcome with the time that had been left when it was made.
 
-**Fix.** A gateway keeps a welcome for a second, and then asks the shard again. The same trial now ends the hold at 65.1 s. See [An output has one future](../../decisions/holds-and-stages/an-output-has-one-future.md).
+**Fix.** A gateway keeps a welcome that has a timed hold for a second, and then asks the shard again. The same trial now ends the hold at 65.1 s. See [An output has one future](../../decisions/holds-and-stages/an-output-has-one-future.md).
 
 **Cost.** One more round trip to the shard for a slow join.
 

@@ -9,7 +9,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.DeviceOp;
 import org.rouse.messages.proto.Sample;
@@ -29,16 +28,22 @@ class LateReportTest {
 
     private final List<Told> told = new ArrayList<>();
 
-    @ParameterizedTest
-    @EnumSource(names = {"EVENT", "SENSOR"})
-    void aReportThatIsSecondsLateIsRepeatedWithItsTrueAge(Point.Role role) {
-        long takenUs = reportLate(role, 10 * SECOND, true);
+    @Test
+    void anEventThatIsSecondsLateIsRepeatedWithItsTrueAge() {
+        long takenUs = reportLate(Point.Role.EVENT, 10 * SECOND, true);
 
         assertThat(told).singleElement().satisfies(sample -> {
             assertThat(sample.likelyUs).isBetween(takenUs - SECOND / 10, takenUs + SECOND);
-            assertThat(sample.earliestUs)
-                    .isBetween(takenUs - SECOND, role == Point.Role.EVENT ? takenUs : takenUs + SECOND);
+            assertThat(sample.earliestUs).isBetween(takenUs - SECOND, takenUs);
         });
+    }
+
+    @Test
+    void aReadingThatIsSecondsLateMayBeAsOldAsItIs() {
+        long takenUs = reportLate(Point.Role.SENSOR, 10 * SECOND, true);
+
+        assertThat(told).singleElement().satisfies(sample -> assertThat(sample.earliestUs)
+                .isBetween(takenUs - SECOND, takenUs));
     }
 
     @ParameterizedTest

@@ -8,8 +8,9 @@ import org.rouse.wire.Uplink;
 /**
  * Tells by their stamps how long one device's frames may have been on their way. A sample's own age leaves that time out.
  *
- * <p>An old stamp means a late frame, or a device whose clock has fallen behind. Either way the samples are taken for lost and the
- * device is told the clock, so that it repeats them with ages that can be trusted. If its stamps stay old, its samples pass with their doubt.
+ * <p>An old stamp means a late frame, or a device whose clock has fallen behind. Either way an event is taken for lost and the
+ * device is told the clock, so that it repeats that with an age that can be trusted. If its stamps stay old, the event passes with its doubt.
+ * Readings always do: frames are late where the channel is full, and repeats would fill it further.
  */
 final class FrameAges {
     /** Frames that were held up together have all come within this. */
@@ -27,16 +28,16 @@ final class FrameAges {
                 long sinceMs = OfferClock.sinceMs(vote.ask() - 1, peer.offerTimeUs(nowUs));
                 int delayMs = (int) Math.max(0, sinceMs - peer.path().crossingUs() / 1_000);
                 lateSinceUs = isLate(delayMs) ? Math.min(lateSinceUs, nowUs) : NEVER;
-                owesTheClock |= isLate(delayMs);
                 return delayMs;
             }
         }
         return 0;
     }
 
-    /** Whether the samples of a frame with this delay are to be repeated. */
-    boolean awaitsARepeat(int delayMs, long nowUs) {
-        return isLate(delayMs) && nowUs - lateSinceUs < AWAITS_A_REPEAT_US;
+    /** For a late frame that has an event. Gives whether its samples are to be repeated. */
+    boolean asksForARepeat(long nowUs) {
+        owesTheClock = true;
+        return nowUs - lateSinceUs < AWAITS_A_REPEAT_US;
     }
 
     /** Whether an old stamp has come since the last call. */

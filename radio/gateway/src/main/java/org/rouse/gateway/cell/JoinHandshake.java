@@ -24,12 +24,12 @@ final class JoinHandshake {
 
     private static final long LONGEST_WAIT_FOR_SHARD_US = 2_000_000;
 
-    /** A welcome has the time that was left of each hold, and lacks what has been left out since, so an older one is asked for again. */
+    /** A welcome has the time that was left of each timed hold, so an older one that has any is asked for again. */
     private static final long WELCOME_LASTS_US = 1_000_000;
 
     private Downlink.@Nullable Challenge challenge;
     private Downlink.@Nullable Welcome welcome;
-    private long welcomedUs;
+    private long welcomeLastsUntilUs;
     private long challengedUs;
     private long turnUs;
     private long passedOnUs;
@@ -52,7 +52,7 @@ final class JoinHandshake {
         }
         peer.learnWindows(nowUs, join.windowInMs(), 0, false, 0);
         boolean wasWelcomed = welcome != null && welcome.nonce() == join.nonce();
-        if (welcome != null && wasWelcomed && nowUs - welcomedUs <= WELCOME_LASTS_US) {
+        if (welcome != null && wasWelcomed && nowUs <= welcomeLastsUntilUs) {
             peer.reply(welcome);
         } else {
             GatewayItem.Builder item =
@@ -71,9 +71,15 @@ final class JoinHandshake {
     }
 
     void welcome(Peer peer, Downlink.Welcome snapshot, long nowUs) {
-        welcomedUs = nowUs;
+        boolean isTimed = snapshot.tuples().stream().anyMatch(tuple -> tuple.lastsMs() > 0);
+        welcomeLastsUntilUs = isTimed ? nowUs + WELCOME_LASTS_US : Long.MAX_VALUE;
         welcome = snapshot;
         peer.reply(snapshot);
+    }
+
+    /** The welcome lacks a command that has been left out since. */
+    void outdateWelcome() {
+        welcomeLastsUntilUs = Long.MIN_VALUE;
     }
 
     /** The device may have joined through another gateway meanwhile, and a late join with the old token would undo that. */

@@ -123,6 +123,7 @@ final class ShardItems {
                 peer.loggedNews |= peer.samples.log(item.getLogged());
             }
             case WELCOME -> welcome(peer, item.getWelcome(), nowUs);
+            case WELCOME_IS_STALE -> peer.joining.outdateWelcome();
             case PROBE -> probe(peer, item.getProbe(), nowUs);
             case EXPECT -> peer.listenWindows().pace.wanted(nowUs);
             case RELEASE, LEASE, HAND_BACK, KIND_NOT_SET -> {}

@@ -31,9 +31,13 @@ final class UplinkItems {
             tellFirstOver(peer, frame.items());
         }
         int delayMs = peer.frameAges.delayMs(peer, frame, nowUs);
+        boolean awaitsARepeat = FrameAges.isLate(delayMs)
+                && frame.items().stream()
+                        .anyMatch(item -> item instanceof Uplink.Sample sample && isEvent(peer, sample))
+                && peer.frameAges.asksForARepeat(nowUs);
         for (Uplink item : frame.items()) {
             if (item instanceof Uplink.Sample sample) {
-                if (!peer.frameAges.awaitsARepeat(delayMs, nowUs)) {
+                if (!awaitsARepeat) {
                     sample(peer, sample, nowUs, Math.max(mayHaveWaitedMs, doubtMs(peer, sample, delayMs)));
                 }
             } else if (item instanceof Uplink.Vote vote) {
@@ -114,9 +118,12 @@ final class UplinkItems {
 
     /** A stamp is always somewhat old. That can make an event early, and is less than rules allow for in a reading. */
     private static int doubtMs(Peer peer, Uplink.Sample sample, int delayMs) {
-        boolean isEvent = sample.point() < peer.spec().getPointsCount()
+        return isEvent(peer, sample) || FrameAges.isLate(delayMs) ? delayMs : 0;
+    }
+
+    private static boolean isEvent(Peer peer, Uplink.Sample sample) {
+        return sample.point() < peer.spec().getPointsCount()
                 && peer.spec().getPoints(sample.point()).getRole() == PointSpec.Role.EVENT;
-        return isEvent || FrameAges.isLate(delayMs) ? delayMs : 0;
     }
 
     private static void sample(Peer peer, Uplink.Sample heard, long nowUs, int mayHaveWaitedMs) {

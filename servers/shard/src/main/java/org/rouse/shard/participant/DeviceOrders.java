@@ -125,6 +125,10 @@ final class DeviceOrders {
         }
     }
 
+    void outdateWelcome(DeviceSpec device) {
+        afterCommit(device, ShardItem.newBuilder().setWelcomeIsStale(true));
+    }
+
     void release(DeviceSpec device, long number) {
         afterCommit(device, ShardItem.newBuilder().setRelease(number));
     }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,6 +58,7 @@ public final class Devices implements Cells.Listener {
     private final JoinOrder joinOrder;
     private final Backlogs backlogs;
     private final VoteCounter voteCounter;
+    private final Set<String> staleWelcomes = new HashSet<>();
     private final Offers offers;
     private final NameplateLog nameplateLog;
     private final ReadingMerger readingMerger;
@@ -226,6 +228,25 @@ public final class Devices implements Cells.Listener {
         context.ticker().briskIf(expiry.isTiming() || !context.state().pending().isEmpty());
         expiry.tick();
         backlogs.tick();
+        outdateWelcomes();
+    }
+
+    /** A gateway repeats a welcome until its device is heard, so it is told once if that device falls behind meanwhile. */
+    private void outdateWelcomes() {
+        Set<String> owed = context.state().staged().leftOutDevices();
+        staleWelcomes.retainAll(owed);
+        for (String name : owed) {
+            DeviceSpec device = context.plan().devices().get(name);
+            DeviceState state = context.state().device(name);
+            if (device == null
+                    || state.incarnation() == 0
+                    || state.loggedSample() > 0
+                    || !reach.returning.keepsFromJoining(device)) {
+                staleWelcomes.remove(name);
+            } else if (staleWelcomes.add(name)) {
+                orders.outdateWelcome(device);
+            }
+        }
     }
 
     /** A transaction on these bags waits for its turn in a cell, and will then want the votes that they have offered. */
