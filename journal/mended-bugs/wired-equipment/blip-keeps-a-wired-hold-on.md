@@ -10,4 +10,4 @@
 
 **Cost.** Such an end is up to 10 s late while no coordinator answers. A gateway that gets back its equipment and not its coordinators can end a hold that the new gateway has renewed with the same value, as one that never lost the equipment always could.
 
-**Tests.** `WriteLeaseTest.aHoldEndsOnTimeWithoutALeaseThoughItsDriveWasSilentForAWhile`, which failed before, and three beside it. They replace `theEndOfAHoldWaitsIfItsRegisterWentUnwatched`, which demanded the bug.
+**Tests.** `WriteLeaseTest.aHoldEndsOnTimeWithoutALeaseThoughItsDriveWasSilentForAWhile`, and three beside it. They replace `theEndOfAHoldWaitsIfItsRegisterWentUnwatched`, which demanded the bug.
