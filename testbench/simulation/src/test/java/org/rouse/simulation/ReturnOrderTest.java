@@ -12,8 +12,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
+import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.Outcome;
+import org.rouse.messages.proto.Urgency;
 import org.rouse.record.DeviceLine;
 import org.rouse.record.FaultLine.Target;
 import org.rouse.scenario.Fault.Action;
@@ -148,6 +153,59 @@ class ReturnOrderTest {
         assertThat(order(site)).containsExactly("b1/damper", "b1/fan");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            release b1/fan ('speed') as client:vent         | hold b1/fan ('speed', 0) as client:smoke
+            release b1/fan ('speed') as client:vent         | put b1/fan ('speed', 0)
+            release b1/fan ('speed') as client:vent         | put b1/fan ('speed', 5)
+            hold b1/fan ('speed', 0) as client:vent         | hold b1/fan ('speed', 0) as client:smoke
+            """)
+    void aSafetyStopWaitsForNoStageOfALesserCommit(String lesser, String stop) {
+        EditedCampus site = new EditedCampus(IfAbleTest.POINTS, "");
+        commit(site, NORMAL, "hold b1/fan ('speed', 80) as client:vent");
+        takeAwayDamperAndFan(site);
+        commit(site, NORMAL, "put b1/damper ('open', 1) if able; then; " + lesser + " if able");
+        commit(site, SAFETY, stop + " if able");
+
+        assertThat(orderOfTheReturn(site)).containsExactly("b1/fan", "b1/damper");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFanKeepsTheOrderOfEveryReleaseThatItNeeds(boolean thawsFirst) {
+        EditedCampus site = new EditedCampus(IfAbleTest.POINTS, "");
+        commit(site, NORMAL, "put b1/fan ('speed', 80)");
+        commit(site, SAFETY, "hold b1/fan ('speed', 0) as client:smoke");
+        commit(site, SAFETY, "hold b1/fan ('speed', 0) as client:frost");
+        takeAwayDamperAndFan(site);
+        String thaw = "release b1/fan ('speed') as client:frost if able";
+        String clear = "put b1/damper ('open', 1) if able; then; release b1/fan ('speed') as client:smoke if able";
+        commit(site, SAFETY, thawsFirst ? thaw : clear);
+        commit(site, SAFETY, thawsFirst ? clear : thaw);
+
+        assertThat(orderOfTheReturn(site)).containsExactly("b1/damper", "b1/fan");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"put b1/fan ('speed', 80)", "hold b1/fan ('speed', 80) as client:first"})
+    void aHoldThatChangesNothingLeavesTheOrder(String start) {
+        EditedCampus site = withoutDamperAndFan();
+        commit(site, NORMAL, "put b1/damper ('open', 1) if able; then; " + start + " if able");
+        commit(site, NORMAL, "hold b1/fan ('speed', 80) as client:second if able");
+
+        assertThat(orderOfTheReturn(site)).containsExactly("b1/damper", "b1/fan");
+    }
+
+    @Test
+    @KnownBug(name = "repeated-command-loses-the-order-of-then", failsWith = "the order of moves")
+    void aRepeatOfTheFansCommandLeavesTheOrder() {
+        EditedCampus site = withoutDamperAndFan(DAMPER_THEN_FAN, "put b1/fan (\"speed\", 80) if able");
+
+        returnFanThenDamper(site);
+
+        assertThat(order(site)).as("the order of moves").containsExactly("b1/damper", "b1/fan");
+    }
+
     @Test
     void theOrderFollowsARename() {
         EditedCampus site = withoutDamperAndFan(DAMPER_THEN_FAN);
@@ -173,11 +231,12 @@ class ReturnOrderTest {
     @Test
     void inACircleTheLowerCommitGivesWayWithAnAlarm() {
         EditedCampus site = withoutDamperAndFan();
-        site.submit("b1", SAFETY, "put b1/damper (\"open\", 1) if able; then; hold b1/fan (\"speed\", 80) if able");
+        site.submit(
+                "b1", Urgency.MANUAL, "put b1/damper (\"open\", 1) if able; then; hold b1/fan (\"speed\", 80) if able");
         site.submit(
                 "b1",
                 NORMAL,
-                "hold b1/fan (\"speed\", 0) under holds if able; then; hold b1/damper (\"open\", 1) under holds if able");
+                "hold b1/fan (\"speed\", 0) under holds if able; then; hold b1/damper (\"open\", 2) under holds if able");
 
         returnFanThenDamper(site);
 
@@ -207,10 +266,20 @@ class ReturnOrderTest {
 
     private static EditedCampus withoutDamperAndFan(String... commits) {
         EditedCampus site = new EditedCampus(IfAbleTest.POINTS, "");
-        List.of("b1/damper", "b1/fan").forEach(device -> site.device(device, Action.FAULT, true));
-        site.pass(5);
+        takeAwayDamperAndFan(site);
         Stream.of(commits).filter(lines -> !lines.isEmpty()).forEach(site::commit);
         return site;
+    }
+
+    private static void takeAwayDamperAndFan(EditedCampus site) {
+        List.of("b1/damper", "b1/fan").forEach(device -> site.device(device, Action.FAULT, true));
+        site.pass(5);
+    }
+
+    private static void commit(EditedCampus site, Urgency urgency, String lines) {
+        Decision decision = site.submit("b1", urgency, lines.replace('\'', '"')).getDecision();
+        assertThat(decision.getOutcome()).as(decision.toString()).isEqualTo(Outcome.COMMITTED);
+        site.pass(2);
     }
 
     private static void returnFanThenDamper(EditedCampus site) {
@@ -218,6 +287,13 @@ class ReturnOrderTest {
         site.pass(3);
         site.device("b1/damper", Action.FAULT, false);
         site.pass(30);
+    }
+
+    /** Which device acts first, when the fan returns before the damper. */
+    private static List<String> orderOfTheReturn(EditedCampus site) {
+        int before = order(site).size();
+        returnFanThenDamper(site);
+        return order(site).stream().skip(before).distinct().toList();
     }
 
     private static List<String> order(EditedCampus site) {

@@ -1,6 +1,7 @@
 package org.rouse.shard.outputs;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -29,11 +30,17 @@ public final class CatchUp {
     final OutputValues given;
     final OutputValues committed;
     private final List<Step> steps = new ArrayList<>(2);
+    private final List<Step> oldestFirst;
 
     /** A part's ops for one hold, or for the base value. The last of them counts. */
     public record Step(StagedPart part, List<Op> ops) {
         Op last() {
             return ops.get(ops.size() - 1);
+        }
+
+        /** 0 for {@code safety}. */
+        int rank() {
+            return HIGHEST_FIRST.indexOf(part.getUrgency());
         }
 
         boolean isASafetyPut() {
@@ -54,6 +61,7 @@ public final class CatchUp {
                 steps.add(new Step(part, ops));
             }
         }
+        oldestFirst = List.copyOf(steps);
         steps.sort(Comparator.comparingInt(this::turn));
     }
 
@@ -94,21 +102,43 @@ public final class CatchUp {
                 : next.stream().allMatch(isStopped);
     }
 
-    /** The parts that make the move: the one with the committed value, and those that end what hides it. */
+    /**
+     * The parts whose order the move keeps: those that it cannot do without, and the one with the committed command unless that is lesser
+     * than they. Where either of two would do, the higher counts, and then the older. So no lesser work delays what {@code safety} does alone.
+     */
     public List<StagedPart> movers() {
-        List<Op> keepers = committed.keepers();
-        List<Op> hiding = given.keepers().stream().limit(1).toList();
+        List<Step> needed = new ArrayList<>(Lists.only(oldestFirst, step -> !isPassed(step.last())));
+        Value wanted = shownAfter(needed);
+        List<Step> leastFirst = new ArrayList<>(needed);
+        leastFirst.sort(Comparator.comparingInt(Step::rank));
+        Collections.reverse(leastFirst);
+        for (Step spare : leastFirst) {
+            if (Objects.equals(wanted, shownAfter(Lists.only(needed, step -> !step.equals(spare))))) {
+                needed.remove(spare);
+            }
+        }
+        int least = needed.stream().mapToInt(Step::rank).max().orElse(HIGHEST_FIRST.size());
         return steps.stream()
-                .filter(step -> (keepers.isEmpty()
-                                ? step.last().getVerb() == Verb.PUT
-                                : step.last().equals(keepers.get(0)))
-                        || Lists.any(
-                                hiding,
-                                hold -> Ops.replaces(step.last(), hold)
-                                        || (step.isASafetyPut() && hold.getToBeReleased())))
+                .filter(step -> needed.contains(step) || (step.rank() <= least && hasTheCommittedCommand(step)))
                 .map(Step::part)
                 .distinct()
                 .toList();
+    }
+
+    private boolean hasTheCommittedCommand(Step step) {
+        List<Op> keepers = committed.keepers();
+        return keepers.isEmpty()
+                ? step.last().getVerb() == Verb.PUT
+                : step.last().equals(keepers.get(0));
+    }
+
+    /** A hold that has ended goes with the {@code safety} put that ended it, or by itself if none is owed. */
+    private @Nullable Value shownAfter(List<Step> taken) {
+        boolean endedHoldsGo = Lists.any(taken, Step::isASafetyPut) || !Lists.any(steps, Step::isASafetyPut);
+        return given.without(Lists.only(given.holds(), hold -> endedHoldsGo && hold.getToBeReleased()))
+                .after(taken.stream().map(Step::last).toList())
+                .shown()
+                .get(0);
     }
 
     /** The left-out holds that a newer hold has passed. They stay owed for as long as that stands. */
