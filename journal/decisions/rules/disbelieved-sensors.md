@@ -28,4 +28,8 @@ So `InService` records `may_have_missed` when another line completes such a matc
 `once-a-match`: the sensor's return fired a rule again for a match that had never ended. Now a match that has fired lingers on such readings, until the
 rule matches without them. Other buildings need the readings for that, so they get them, with the mark.
 
-**Left.** A `none` on an out-of-service sensor matches and is refused, as for an invalid value.
+**A trial of that second version** found three more faults. The match lingered on any such reading, so a stuck detector hid one that returned in alarm:
+it now lingers only on those that carried it. Hiding a reading met a `none`: one that breaks a `none` now stays. The return counted as a blind time,
+which fired a `safety` rule with `none` again: it is now only a time that was not followed. `DisbelievedSensorTest` has a case of each.
+
+**Left.** A `none` that the sensor's reading meets still matches, and is refused. A new leader takes every fitting reading for a carrier.

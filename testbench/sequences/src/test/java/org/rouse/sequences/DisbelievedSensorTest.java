@@ -70,6 +70,58 @@ class DisbelievedSensorTest {
                 "given %s/leak-1 is in-service | expect no firing of r for 1m".formatted(building));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void itsReturnDoesNotFireANoneAgain(String building) throws IOException {
+        play(
+                "priority safety; when; rd a/armed ('v', true); none @ ('v', true); do; put a/valve ('v', 0)"
+                        .replace("@", building + "/leak-1"),
+                "given a/armed ('v', true) | expect firing of r | given @ is out-of-service | wait 1m"
+                        .replace("@", building + "/leak-1"),
+                "given @ is in-service | expect no firing of r for 1m | expect no alarm missed"
+                        .replace("@", building + "/leak-1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void takingItOutInAlarmMeetsNoNone(String building) throws IOException {
+        play(
+                "priority safety; when; rd a/armed ('v', true); none @ ('v', true); do; put a/valve ('v', 0)"
+                        .replace("@", building + "/leak-1"),
+                "given @ ('v', true) | wait 5s | given a/armed ('v', true) | given @ is out-of-service"
+                        .replace("@", building + "/leak-1"),
+                "expect no alarm blocked for 1m");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void aStuckOneHidesNoneThatReturnsInAlarm(String building) throws IOException {
+        play(
+                EITHER.formatted(building),
+                FIRST_TRIPS.formatted(building, building, "out-of-service"),
+                "given @ is out-of-service | wait 5s | given @ ('v', true) | wait 5s | given @ is in-service"
+                        .replace("@", building + "/leak-2"),
+                "expect firing of r within 7s");
+    }
+
+    @Test
+    void aStuckOneHidesNoneThatTrippedWhileAnotherLineWasOut() throws IOException {
+        play(
+                EITHER.formatted("a"),
+                FIRST_TRIPS.formatted("a", "a", "out-of-service"),
+                "given a/armed is out-of-service | wait 5s | given a/leak-2 ('v', true) | wait 5s",
+                "given a/armed is in-service | expect firing of r within 7s");
+    }
+
+    @Test
+    void aMatchDoesNotLingerOnOneThatNeverCarriedIt() throws IOException {
+        play(
+                EITHER.formatted("a"),
+                "given a/leak-2 is out-of-service | wait 5s | given a/leak-2 ('v', true) | wait 5s",
+                "given a/leak-1 ('v', true) | expect firing of r | given a/leak-1 ('v', false) | wait 1m",
+                "given a/leak-2 is in-service | expect firing of r within 7s");
+    }
+
     @Test
     void aRuleInAnotherBuildingThatCannotDoWithoutItCallsAPersonToo() throws IOException {
         play(

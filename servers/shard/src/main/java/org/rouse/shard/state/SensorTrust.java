@@ -62,19 +62,17 @@ public final class SensorTrust {
         return copy != null && copy.get(OUT_OF_SERVICE.id()) != null;
     }
 
-    /** The device has gone out of service, or come back. Its return is a gap of each sensor, so that no {@code none} counts that time. */
+    /** The device has gone out of service, or come back. No timer counts that time, but the device watched, so it ends no match. */
     static void serviceChanged(ShardState state, String name) {
         DeviceSpec device = state.plan.devices().get(name);
         if (state.factVersion < CLUSTER_VERSION || device == null) {
             return;
         }
-        for (PointSpec point : device.getPointsList()) {
-            if (point.getRole() == PointSpec.Role.SENSOR) {
-                state.heard.differs(name);
-                state.shardBags.touch(name);
-                if (!isOutOfService(state, name)) {
-                    state.shardBags.noteGap(name, point.getName(), state.factVersion);
-                }
+        if (device.getPointsList().stream().anyMatch(point -> point.getRole() == PointSpec.Role.SENSOR)) {
+            state.heard.differs(name);
+            state.shardBags.touch(name);
+            if (!isOutOfService(state, name)) {
+                state.shardBags.noteGap(name, ShardBags.UNFOLLOWED, state.factVersion);
             }
         }
     }
