@@ -15,6 +15,7 @@ record RowNames(TreeScope scope, ScopeFilter filter) {
         rows.getLatchesBuilderList().forEach(row -> row.setRule(scope.shown(row.getRule())));
         rows.getPointsBuilderList().forEach(row -> row.getHoldsBuilderList().forEach(this::mask));
         rows.getDevicesBuilderList().forEach(row -> row.setCell(filter.masked(row.getCell()))
+                .setOutOfService(filter.masked(row.getOutOfService()))
                 .getHoldsBuilderList()
                 .forEach(this::mask));
         rows.getLinksBuilderList().forEach(row -> row.setCell(filter.masked(row.getCell())));

@@ -227,7 +227,7 @@ final class ScopedRequests {
         for (Line line : RuleText.parseLines(submit.getLines())) {
             String name = subject(home, line);
             if (name != null) {
-                boolean onlyReads = line.is(Line.Verb.RD) || line.is(Line.Verb.NONE);
+                boolean onlyReads = line.is(Line.Verb.RD) || line.is(Line.Verb.NONE) || line instanceof Line.Proof;
                 require((onlyReads ? readable : writable).covers(name), onlyReads ? "see" : "operate", name);
             }
         }

@@ -999,7 +999,7 @@ components:
       properties:
         bag: {type: string}
         txn: {type: string}
-        state: {type: string, enum: [bound, asked, locked, pending, overdue, waiting]}
+        state: {type: string, enum: [bound, asked, locked, pending, overdue, waiting, left-out]}
         since_us: {$ref: "#/components/schemas/TimeUs"}
     Batteries:
       allOf:

@@ -8,7 +8,6 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Inspection;
 
 class DescriptionTest extends ApiFixture {
@@ -31,7 +30,6 @@ class DescriptionTest extends ApiFixture {
     }
 
     @Test
-    @KnownBug(name = "openapi-lacks-the-lock-state-left-out", failsWith = "left-out")
     void aLockMayBeLeftOut() throws Exception {
         JsonNode states = new YAMLMapper()
                 .readTree(get("/openapi.yaml").get().body())

@@ -20,7 +20,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.coordinator.ScopedRole;
 import org.rouse.coordinator.TokenGrant;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.messages.proto.Alarm;
 import org.rouse.messages.proto.Decision;
 import org.rouse.messages.proto.Inspection;
@@ -253,7 +252,6 @@ class RouteScopesTest extends ApiFixture {
     }
 
     @Test
-    @KnownBug(name = "out-of-service-reason-is-not-masked", failsWith = "secret-ward")
     void theReasonForAnOrderOutOfServiceNamesNoZoneOutsideItsReadersScope() throws Exception {
         cluster.tokens.put(
                 "nurse-secret", new TokenGrant("nurse", List.of(ScopedRole.parse("viewer@b1/ward")), null, false));
@@ -266,7 +264,6 @@ class RouteScopesTest extends ApiFixture {
     }
 
     @Test
-    @KnownBug(name = "scoped-proof-needs-operator-on-its-sensor", failsWith = "may not operate")
     void aProofNeedsOnlyTheRightToSeeItsSensor() throws Exception {
         cluster.tokens.put(
                 "lab-secret",

@@ -45,7 +45,7 @@ class HiddenCapsTest {
     }
 
     @Test
-    @KnownBug(name = "watch-only-stops-after-256", failsWith = "256")
+    @KnownBug(name = "watch-only-stops-after-256", failsWith = "but was: 256")
     void aWatchingRuleRecordsEveryTupleThatItWouldTake() {
         TestCampus campus =
                 new TestCampus("rule trial; watch only; when; get a/store (?n); do; put a/tokens (?n); end");

@@ -46,11 +46,21 @@ class FailingExamplePlantTest {
     }
 
     @Test
-    @KnownBug(name = "purge-example-ignores-out-of-service", failsWith = "speed\", 30")
     void aLabWhoseSensorIsOutOfServiceIsPurged() throws IOException {
         assertPasses("lab-purge", """
                 given h/lab-1/co2 is out-of-service
                 expect h/lab-1/fan ("speed", 80) within 10s
+                """);
+    }
+
+    @Test
+    void aPurgeWhoseAirSwitchIsTakenOutOfServiceLetsItsDampersGo() throws IOException {
+        assertPasses("lab-purge", """
+                given h/lab-1/co2 ("ppm", 1500)
+                given h/lab-1/airflow ("proven", true)
+                expect h/lab-1/damper-* ("position", 100)
+                given h/lab-1/airflow is out-of-service
+                expect h/lab-1/damper-* ("position", 20) within 10s
                 """);
     }
 

@@ -277,7 +277,6 @@ class HarmfulEditTest {
     }
 
     @Test
-    @KnownBug(name = "out-of-service-device-needs-disarm", failsWith = "--disarm")
     void aDeadUnitThatIsOutOfServiceIsReplacedWithoutConsent() {
         EditedCampus unlisted = new EditedCampus(files(",[0-9a-f]{16},", ",,"), id -> new MemoryFlash());
         unlisted.device("b1/lab/smoke", Action.JAM, true);
@@ -298,7 +297,7 @@ class HarmfulEditTest {
     }
 
     @Test
-    @KnownBug(name = "replace-drops-its-reason", failsWith = "stolen")
+    @KnownBug(name = "replace-drops-its-reason", failsWith = "of which one says stolen")
     void theReasonForAReplacementIsOnRecord() {
         EditedCampus unlisted = new EditedCampus(files(",[0-9a-f]{16},", ",,"), id -> new MemoryFlash());
         unlisted.await(new RecoveryOrders(unlisted.node().because(() -> "stolen")).replace("b1/desk", 2, "ann"));

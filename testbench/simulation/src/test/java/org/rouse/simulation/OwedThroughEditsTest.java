@@ -182,7 +182,7 @@ class OwedThroughEditsTest {
     }
 
     @Test
-    @KnownBug(name = "unit-moved-in-two-edits-returns-to-service", failsWith = "out-of-service")
+    @KnownBug(name = "unit-moved-in-two-edits-returns-to-service", failsWith = "the health in its new building")
     void aUnitThatMovesToAnotherBuildingInTwoEditsStaysOutOfService() {
         service("b1/fan", 3600);
         site.apply(LAMP, "", Map.of());
@@ -190,7 +190,9 @@ class OwedThroughEditsTest {
         site.apply(LAMP + FAN.replace("b1/", "b2/"), "", Map.of("b2/fan", "b1/fan"));
         site.pass(60);
 
-        assertThat(site.tuples("b2/health")).contains("(\"b2/fan\", \"out-of-service\")");
+        assertThat(site.tuples("b2/health"))
+                .as("the health in its new building")
+                .contains("(\"b2/fan\", \"out-of-service\")");
     }
 
     private Alarm leftOut() {

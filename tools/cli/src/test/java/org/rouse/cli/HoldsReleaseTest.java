@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rouse.cli.CommandLineTest.Ran;
-import org.rouse.knownbugs.KnownBug;
 
 /** Against a building whose fan is out of service, and is left out of whatever commits. */
 class HoldsReleaseTest {
@@ -26,7 +25,6 @@ class HoldsReleaseTest {
             """;
 
     @Test
-    @KnownBug(name = "holds-release-succeeds-and-the-hold-stays", failsWith = "Released 1 of the 1")
     void aReleaseThatIsLeftOutHasEndedNoHold(@TempDir Path folder) throws IOException {
         Path credentials = folder.resolve("credentials");
         assertThat(CommandLineTest.rouse("init", credentials).code()).isZero();

@@ -97,9 +97,11 @@ public final class DisarmedRules {
     }
 
     private static boolean isLostAlready(DeviceRow row, Threat threat) {
+        boolean isAway = row.getHealth().equals(Fitness.SILENT.toString())
+                || row.getHealth().equals(Fitness.OUT_OF_SERVICE.toString());
         return row.getNeverJoined()
                 || row.getHealth().equals(Fitness.MISMATCH.toString())
-                || (row.getHealth().equals(Fitness.SILENT.toString()) && !threat.awaitsItsUnit);
+                || (isAway && !threat.awaitsItsUnit);
     }
 
     /** A device that only a new rule needs leaves nothing less safe than it is. */

@@ -89,19 +89,31 @@ public final class HoldsCommand implements Callable<Integer> {
             try {
                 Answer answer = client.submit(new Transaction(
                         UUID.randomUUID().toString(), hold.release(), RELEASE_DEADLINE, hold.priority()));
-                output.progress(
-                        hold.release() + ": " + answer.outcome() + (answer.committed() ? "" : ", " + answer.detail()));
+                output.progress(hold.release() + ": " + outcomeOf(answer));
                 answers.add(answer);
             } catch (RejectedException | NoAnswerException failure) {
                 output.progress(hold.release() + ": " + failure.getMessage());
             }
         }
-        long released = answers.stream().filter(Answer::committed).count();
+        long released = answers.stream()
+                .filter(answer -> answer.committed() && !isLeftOut(answer))
+                .count();
         output.result(
                 Map.of("answers", answers),
                 () -> "Released " + released + " of the " + Terminal.count(theirs.size(), "hold") + " of " + whose
                         + ".");
         return released == theirs.size() && released > 0;
+    }
+
+    private static String outcomeOf(Answer answer) {
+        if (!answer.committed()) {
+            return answer.outcome() + ", " + answer.detail();
+        }
+        return isLeftOut(answer) ? "left out, so the hold stays in force until its device returns" : answer.outcome();
+    }
+
+    private static boolean isLeftOut(Answer answer) {
+        return answer.ops().stream().anyMatch(op -> op.leftOut() != null);
     }
 
     private static String time(@Nullable Long wallUs, String otherwise) {

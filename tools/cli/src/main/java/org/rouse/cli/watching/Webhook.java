@@ -101,7 +101,7 @@ final class Webhook {
         }
     }
 
-    /** Alarms that are open go first, then those that came and went untold, and then those that have cleared. */
+    /** Of the alarms that are untold, open or not, the most urgent go first. Those that have cleared come last. */
     private synchronized @Nullable News news() {
         Map<String, OpenAlarm> untold = new LinkedHashMap<>(open);
         owed.forEach(untold::putIfAbsent);
@@ -109,7 +109,10 @@ final class Webhook {
         mayHaveHeard.forEach(over::putIfAbsent);
         over.keySet().removeAll(untold.keySet());
         untold.entrySet().removeIf(alarm -> !isNews(alarm.getKey(), alarm.getValue()));
-        Set<String> due = new LinkedHashSet<>(untold.keySet());
+        Set<String> due = untold.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(OpenAlarm.MOST_URGENT_FIRST))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
         due.addAll(over.keySet());
         failedAlone.retainAll(due);
         if (due.isEmpty()) {

@@ -2,11 +2,16 @@ package org.rouse.cli.watching;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import okhttp3.Call;
 import okhttp3.Credentials;
+import okhttp3.EventListener;
 import okhttp3.HttpUrl;
 import okhttp3.MediaType;
 import okhttp3.OkHttpClient;
@@ -26,6 +31,9 @@ final class WebhookReceiver {
     private final Request target;
     private final OkHttpClient http;
     private long pauseS;
+
+    /** Whether the present post has been answered with a status that allows no body. */
+    private boolean isAnsweredWithoutABody;
 
     WebhookReceiver(String text, Duration patience) {
         this(text, List.of(), patience);
@@ -61,6 +69,13 @@ final class WebhookReceiver {
         target = request.build();
         http = new OkHttpClient.Builder()
                 .followRedirects(false)
+                .addNetworkInterceptor(chain -> withPauseInSeconds(chain.proceed(chain.request())))
+                .eventListener(new EventListener() {
+                    @Override
+                    public void responseHeadersEnd(Call call, Response answer) {
+                        isAnsweredWithoutABody = answer.code() == 204 || answer.code() == 205;
+                    }
+                })
                 .connectTimeout(patience)
                 .readTimeout(patience)
                 .writeTimeout(patience)
@@ -82,21 +97,47 @@ final class WebhookReceiver {
     void post(String json) throws IOException {
         RequestBody body = RequestBody.create(json.getBytes(StandardCharsets.UTF_8), JSON);
         int status;
+        isAnsweredWithoutABody = false;
         try (Response answer =
                 http.newCall(target.newBuilder().post(body).build()).execute()) {
             answer.body().source().readAll(Okio.blackhole());
             status = answer.code();
             String asked = answer.header("Retry-After");
-            if (!answer.isSuccessful() && asked != null && asked.matches("\\d{1,9}")) {
-                pauseS = Math.min(Long.parseLong(asked), LONGEST_PAUSE_S);
+            if (!answer.isSuccessful() && asked != null) {
+                pauseS = Long.parseLong(asked);
             }
         } catch (InterruptedIOException late) {
             throw new IOException("the webhook did not finish its answer in " + http.callTimeoutMillis() + " ms", late);
         } catch (IOException failed) {
+            // OkHttp refuses such an answer if it has a body all the same. The receiver has accepted the post.
+            if (isAnsweredWithoutABody) {
+                return;
+            }
             throw new IOException("the webhook could not be reached: " + failed, failed);
         }
         if (status / 100 != 2) {
             throw new IOException("the webhook answered " + status);
         }
+    }
+
+    /** OkHttp reads {@code Retry-After} too, and throws if it does not fit an int, or posts again at once if it is zero. */
+    private static Response withPauseInSeconds(Response answer) {
+        String asked = answer.header("Retry-After");
+        if (asked == null) {
+            return answer;
+        }
+        Instant until = answer.headers().getInstant("Retry-After");
+        long seconds = 0;
+        if (asked.matches("\\d+")) {
+            seconds = new BigInteger(asked)
+                    .min(BigInteger.valueOf(LONGEST_PAUSE_S))
+                    .longValue();
+        } else if (until != null) {
+            Instant now = Objects.requireNonNullElseGet(answer.headers().getInstant("Date"), Instant::now);
+            seconds = Math.min(Duration.between(now, until).toSeconds(), LONGEST_PAUSE_S);
+        }
+        return answer.newBuilder()
+                .header("Retry-After", String.valueOf(Math.max(1, seconds)))
+                .build();
     }
 }

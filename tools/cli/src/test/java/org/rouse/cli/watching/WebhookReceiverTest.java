@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rouse.knownbugs.KnownBug;
 
 class WebhookReceiverTest {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -101,7 +100,6 @@ class WebhookReceiverTest {
     }
 
     @Test
-    @KnownBug(name = "webhook-dies-on-a-large-retry-after", failsWith = "NumberFormatException")
     void aHugeRetryAfterIsARefusalLikeAnyOther() {
         WebhookReceiver receiver = new WebhookReceiver("http://" + address(), PATIENCE);
         status = 503;
@@ -114,7 +112,6 @@ class WebhookReceiverTest {
     }
 
     @Test
-    @KnownBug(name = "webhook-ignores-a-retry-after-date", failsWith = "the pause")
     void aRetryAfterThatIsADateIsObeyed() {
         WebhookReceiver receiver = new WebhookReceiver("http://" + address(), PATIENCE);
         status = 429;
@@ -125,7 +122,6 @@ class WebhookReceiverTest {
     }
 
     @Test
-    @KnownBug(name = "webhook-repeats-for-ever-after-a-204", failsWith = "non-zero Content-Length")
     void a204ThatClaimsABodyIsASuccess() throws IOException {
         claimedBytes = 2;
 

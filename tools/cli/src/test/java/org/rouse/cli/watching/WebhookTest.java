@@ -25,7 +25,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.client.OpenAlarm;
 import org.rouse.client.Status;
-import org.rouse.knownbugs.KnownBug;
 
 @Timeout(60)
 class WebhookTest {
@@ -345,7 +344,6 @@ class WebhookTest {
     }
 
     @Test
-    @KnownBug(name = "fire-waits-behind-lesser-alarms", failsWith = "the fire is in the first post")
     void theMostUrgentAlarmIsInTheFirstPost() throws Exception {
         Map<String, OpenAlarm> open = new LinkedHashMap<>();
         for (int filter = 0; filter < 250; filter++) {

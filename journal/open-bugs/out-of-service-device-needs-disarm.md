@@ -1,9 +1,0 @@
-# Replacing a device that is out of service needs `--disarm`
-
-**Found** in a trial of 0.5.0 on real processes.
-
-**Shows.** A dead detector can be replaced with no flag while it shows `silent`, but not once an operator has taken it out of service.
-
-**Cause,** by reading. `DisarmedRules.isLostAlready` does not accept the health `out-of-service`, which hides `silent`.
-
-**Test.** `HarmfulEditTest#aDeadUnitThatIsOutOfServiceIsReplacedWithoutConsent`, expected to fail.

@@ -1,9 +1,0 @@
-# The reason for an order out of service was not masked
-
-**Found** in a trial of 0.5.0 on real processes.
-
-**Shows.** `/v1/devices` showed a scoped viewer the paths of other zones in that reason.
-
-**Cause,** by reading. `RowNames.shown` masks a device's cell and holds, but not `out_of_service`.
-
-**Test.** `RouteScopesTest#theReasonForAnOrderOutOfServiceNamesNoZoneOutsideItsReadersScope`, expected to fail.
