@@ -32,15 +32,18 @@
 ## Holds and stages
 
 - [Going ahead without a device](holds-and-stages/absent-devices.md)
+- [An output has one future](holds-and-stages/an-output-has-one-future.md)
 - [A later stage keeps its votes](holds-and-stages/held-stages.md)
 - [Holds, and all or nothing in the plant](holds-and-stages/holds-and-all-or-nothing.md)
 - [What `rd` sees of a held actuator](holds-and-stages/holds.md)
 - [Interlocks](holds-and-stages/interlocks.md)
 - [One output, and one judge](holds-and-stages/one-output-one-judge.md)
 - [A stage that waits for a sensor](holds-and-stages/proof.md)
+- [Room for owed work](holds-and-stages/room-for-owed-work.md)
 - [A `safety` put latches its output](holds-and-stages/safety-latch.md)
 - [One start for the timed holds of a stage](holds-and-stages/shared-starts.md)
 - [The radio's share of a later stage](holds-and-stages/stage-radio.md)
+- [A waiting stage is judged in its turn](holds-and-stages/stages-in-their-turn.md)
 - [How `then` delivers its later stages](holds-and-stages/then.md)
 - [Tuning the radio for stages](holds-and-stages/tuning-the-ordered-campus.md)
 
@@ -107,6 +110,7 @@
 - [Slow, lossy and half-connected machines](replication/bad-days.md)
 - [The cluster version](replication/cluster-version.md)
 - [Coming back: a power cut of all, and a take-over](replication/coming-back.md)
+- [Events that never expire, through a pause or a restore](replication/events-through-an-epoch.md)
 - [Failing over before a room changes again](replication/failover.md)
 - [A cell goes to the gateway that serves it better](replication/gateway-choice.md)
 - [A table of stored state against lifecycle paths](replication/lifecycle-table.md)
@@ -119,10 +123,13 @@
 - [Rolling only from 0.3.0](replication/rolling-only-from-0.3.0.md)
 - [Rolling only from 0.4.1](replication/rolling-only-from-0.4.1.md)
 - [Fewer waits for the log](replication/slow-logs.md)
+- [What a witness said is kept, and counts against the whole disk](replication/what-a-witness-said.md)
 
 ## Rules
 
 - [Bag indexes](rules/bag-indexes.md)
+- [The dates and order of events](rules/dates-and-order-of-events.md)
+- [One place says how far a sensor counts](rules/disbelieved-sensors.md)
 - [A reset that was pressed too soon](rules/early-events.md)
 - [A cascade's length is logged where it waits](rules/logged-cascades.md)
 - [One timeline decides when a rule fires](rules/match-timeline.md)
@@ -149,6 +156,7 @@
 - [The catalog, and living without it](site-edits/catalog.md)
 - [Edits that disarm a safety rule or lose tuples](site-edits/edits-that-do-harm.md)
 - [Importing point lists](site-edits/importing.md)
+- [What is owed outlasts an edit](site-edits/owed-work-through-edits.md)
 - [Reading sites](site-edits/site-tables.md)
 - [What a rule becomes in an edit](site-edits/succession-of-rules.md)
 
@@ -157,9 +165,11 @@
 - [Checks that were changed to accept more](testing/changed-checks.md)
 - [Checking failing plant from the manual](testing/checks-of-failing-plant.md)
 - [Checks that do not share the guards' mistakes](testing/checks-of-the-plant.md)
+- [Where CI's time went](testing/ci-time.md)
 - [Four excuses that could hide a wrong answer](testing/four-excuses-removed.md)
 - [The independent check](testing/independent-check.md)
 - [Judging matches by the room](testing/match-oracle.md)
+- [An oracle that is fed commits and no deliveries](testing/oracle-of-committed-values.md)
 - [A CI that uses its machine](testing/parallel-ci.md)
 - [Planted bugs](testing/planted-bugs.md)
 - [Running a cluster as processes](testing/process-runner.md)
@@ -195,5 +205,6 @@
 - [Wired equipment that votes](wired-equipment/modbus-equipment.md)
 - [Devices over MQTT](wired-equipment/mqtt-devices.md)
 - [Reports over MQTT go by their time](wired-equipment/mqtt-reports-go-by-their-time.md)
+- [Readings for safety go first on a busy gateway](wired-equipment/safety-readings-go-first.md)
 - [Wired equipment with 2,000 points](wired-equipment/wired-equipment-of-many-points.md)
 - [Wired outputs are reconciled, and not queued](wired-equipment/wired-reconciler.md)

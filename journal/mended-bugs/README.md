@@ -5,6 +5,7 @@
 ## Alarms and records
 
 - [Acknowledging deleted an alarm whose cause lasted](alarms-and-records/ack-clears-a-live-alarm.md)
+- [An acknowledged `left-out` hid a smoke command](alarms-and-records/acknowledged-left-out-hides-a-smoke-command.md)
 - [An acknowledged level hid its own return](alarms-and-records/acknowledged-level-hides-its-return.md)
 - [A room's alarm closed when its rule fired for another room](alarms-and-records/alarm-closes-when-its-rule-names-another-room.md)
 - [An alarm's id was given out again after a restore or a forced recovery](alarms-and-records/alarm-ids-are-used-again.md)
@@ -42,10 +43,12 @@
 - [The history's export stopped at its limit without a word](alarms-and-records/history-export-cut-in-silence.md)
 - [A command whose output could not be written exited with 0](alarms-and-records/history-export-on-a-full-disk-exits-0.md)
 - [Changing members or disks lost the history](alarms-and-records/history-lost-by-member-add.md)
+- [A point's history emptied after 5 s](alarms-and-records/history-of-a-point-empties-after-5-s.md)
 - [The history listed lost commits after forcing](alarms-and-records/history-wrong-after-forcing.md)
 - [A replay of much audit can exhaust the heap](alarms-and-records/large-audit-fills-the-heap-at-a-restart.md)
 - [A late timed match was silent while its rule waited for a device's health](alarms-and-records/late-timed-match-in-a-health-wait-is-silent.md)
 - [A status could lack the alarm of a commit](alarms-and-records/left-out-alarm-is-late.md)
+- [Limit alarms took the room of `safety`'s alarms](alarms-and-records/limit-alarms-take-safetys-room.md)
 - ["May have missed a match" is raised though no detector died (meant)](alarms-and-records/live-detector-is-called-silent.md)
 - [A lost notice of a change raised a false alarm (mended)](alarms-and-records/lost-cov-notice-raises-a-false-alarm.md)
 - [A power cut took the news of a lost event](alarms-and-records/lost-event-unreported.md)
@@ -55,6 +58,7 @@
 - [An outage made an old reading look new](alarms-and-records/outage-makes-an-old-reading-look-new.md)
 - [A `fault` was reported as cleared when its part became overdue](alarms-and-records/overdue-alarm-clears-fault.md)
 - [An `overflow` alarm could never be ended](alarms-and-records/overflow-alarm-never-clears.md)
+- [A rename closed the alarm `left-out`](alarms-and-records/rename-closes-a-left-out-alarm.md)
 - [An alarm that opened again escalated at once](alarms-and-records/reopened-alarm-escalates-at-once.md)
 - [A bed that called again hid under its acknowledged alarm](alarms-and-records/returning-bed-hides-under-its-old-alarm.md)
 - [A zone's route got an all-clear when its gateway died](alarms-and-records/route-gets-all-clear-when-its-gateway-dies.md)
@@ -65,6 +69,7 @@
 - [Shelving one alarm silenced all of its rule's](alarms-and-records/shelving-one-alarm-silences-others.md)
 - [Small files pushed the history out](alarms-and-records/small-files-push-out-the-history.md)
 - [A fridge that froze hid under its acknowledged "too warm"](alarms-and-records/too-cold-hides-under-too-warm-alarm.md)
+- [A trend dropped repeats at a snapshot](alarms-and-records/trend-drops-repeats-at-a-snapshot.md)
 - [A gap hid commands that were carried out](alarms-and-records/trend-gap-hides-a-command.md)
 - [A trend lacked two commands from another building](alarms-and-records/trend-lacks-far-commands.md)
 - [The trend of a point with many dots is not found](alarms-and-records/trend-of-a-dotted-point-is-not-found.md)
@@ -86,8 +91,10 @@
 - [After an upgrade, a backup could not reach devices with no wake-up receiver](backups-and-recovery/backup-speaks-old-protocol-to-new-firmware.md)
 - [A building that was added after the backup gave its ids out twice](backups-and-recovery/building-added-after-backup-reuses-ids.md)
 - [`compare` agreed with a hold that `resume` then ended](backups-and-recovery/compare-misses-a-momentary-hold.md)
+- [A coordinator started on a copy of another's data folder](backups-and-recovery/coordinator-starts-on-anothers-folder.md)
 - [Edits did nothing after the catalog was forced](backups-and-recovery/edits-void-after-forced-catalog.md)
 - [A restore that could not succeed paused the buildings that it reached](backups-and-recovery/failed-restore-pauses-in-silence.md)
+- [A put to another site was lost after a vouch](backups-and-recovery/far-put-after-vouch-is-lost.md)
 - [Forcing recovery wiped shards that were serving](backups-and-recovery/force-wipes-healthy-shard.md)
 - [A forced catalog gave out old files as those in force](backups-and-recovery/forced-catalog-passes-old-files-as-in-force.md)
 - [After the catalog was forced, the next `apply` swapped two devices](backups-and-recovery/forced-catalog-swaps-devices.md)
@@ -103,10 +110,12 @@
 - [A limit alarm judged a reading that only the backup had](backups-and-recovery/limit-alarm-judges-a-restored-reading.md)
 - [A site's only coordinator served from an old disk when it heard nobody](backups-and-recovery/lone-old-disk-serves-a-moved-building.md)
 - [A log that had lost its end served on](backups-and-recovery/lost-log-goes-unnoticed.md)
+- [Moving a building let its old disk serve](backups-and-recovery/moving-a-building-lets-its-old-disk-serve.md)
 - [A busy campus got no backup](backups-and-recovery/no-backup-on-a-bad-day.md)
 - [An old backup runs waiting stages at once](backups-and-recovery/old-backup-runs-stages-at-once.md)
 - [A backup of 0.4.0 was refused for an aggregate in a template](backups-and-recovery/old-backup-with-a-template-is-refused.md)
 - [A backup of 0.4.0 was refused for a bar in a label](backups-and-recovery/old-backup-with-bars-is-refused.md)
+- [An old disk served its other building](backups-and-recovery/old-disk-serves-its-other-building.md)
 - [A node of the lost cluster corrupted the restored one](backups-and-recovery/old-member-wrecks-restored-cluster.md)
 - [After an older backup, rules on `health` still fired at `resume`](backups-and-recovery/older-backup-lacks-health.md)
 - [A site's only coordinator served from an old disk, if its building had not moved](backups-and-recovery/only-replica-goes-back-unnoticed.md)
@@ -115,17 +124,21 @@
 - [A restore that could never succeed overwrote the bags first](backups-and-recovery/refused-restore-leaves-a-building-stuck.md)
 - [After the catalog was forced, `rouse replace` put old files in force](backups-and-recovery/replace-after-forced-catalog-reverts-site.md)
 - [A replay was refused after a restore into a new cluster](backups-and-recovery/replay-is-refused-after-a-restore.md)
+- [A restart silenced an old disk's witness](backups-and-recovery/restart-silences-an-old-disks-witness.md)
 - [A restore that broke off before its first page left buildings that resumed](backups-and-recovery/restore-broken-off-before-first-page-resumes.md)
 - [A restore checks the wrong clock](backups-and-recovery/restore-checks-the-wrong-clock.md)
 - [A restore told each rule on another building's bag that it may have missed a match](backups-and-recovery/restore-doubts-far-rules.md)
 - [A restore ended a lock-out](backups-and-recovery/restore-drops-timed-hold.md)
+- [A restore dropped waiting events in silence](backups-and-recovery/restore-drops-waiting-events-in-silence.md)
 - [A restore ended a hold of a minute or less, with no finding](backups-and-recovery/restore-ends-a-brief-hold.md)
 - [A restore fired a rule on another building's aggregate again](backups-and-recovery/restore-fires-a-far-aggregates-rule-again.md)
 - [A restored cluster forgot disabled rules, alarms and keys](backups-and-recovery/restore-forgets-disables-alarms-keys.md)
 - [A restore into empty coordinators lost the rules' moments and rests](backups-and-recovery/restore-forgets-the-clock.md)
+- [A restore that failed left other buildings paused](backups-and-recovery/restore-leaves-others-paused.md)
 - [A restore opened a damper before its fan](backups-and-recovery/restore-opens-damper-before-its-fan.md)
 - [A restore paused every building, and was then refused](backups-and-recovery/restore-pauses-and-is-refused.md)
 - [A restore raised `blocked` and `missed` for a rule that never matched](backups-and-recovery/restore-raises-false-safety-alarm.md)
+- [A restore ran a loop again](backups-and-recovery/restore-runs-a-loop-again.md)
 - [A restore shelved an alarm again](backups-and-recovery/restore-shelves-a-live-alarm.md)
 - [A restore shows a backup's reading for a tick](backups-and-recovery/restore-shows-a-backups-reading-for-a-tick.md)
 - [A restore turned parts to `applied`](backups-and-recovery/restore-shows-applied.md)
@@ -180,8 +193,10 @@
 
 ## Holds and stages
 
+- [A stage across sites put its token twice](holds-and-stages/across-sites-stage-puts-twice.md)
 - [An aggregate hides a safety rule's trouble](holds-and-stages/aggregate-hides-a-safety-rules-trouble.md)
 - [A boot moved an output to a hold that it had just ended](holds-and-stages/boot-shows-a-masked-hold.md)
+- [`rouse check` advised and accepted a reset that reads one detector of several](holds-and-stages/check-passes-a-reset-that-reads-one-detector.md)
 - [A comfort rule cancelled a safety stage](holds-and-stages/comfort-supersedes-a-safety-stage.md)
 - [Devices with crossed interlocks wait for each other after a plain pause](holds-and-stages/crossed-interlocks-refuse-safety.md)
 - [A dead cell tells no safety rule's route](holds-and-stages/dead-cell-tells-no-safety-route.md)
@@ -196,12 +211,16 @@
 - [The examples left plant unsafe when a device failed](holds-and-stages/examples-with-failed-plant.md)
 - [A failover could end a long hold early](holds-and-stages/failover-ends-a-long-hold.md)
 - [A failover lost the alarm `exempted`](holds-and-stages/failover-loses-exempted.md)
+- [A fan started before its left-out smoke hold](holds-and-stages/fan-starts-before-its-left-out-smoke-hold.md)
 - [A client at another site changed a setting with no reason](holds-and-stages/far-put-bypasses-a-settings-guard.md)
 - [A `safety` put from another site waited at a full building](holds-and-stages/far-safety-put-waits-at-a-full-building.md)
 - [A `safety` rule in another building saw fewer of an aggregate's values](holds-and-stages/far-safety-reader-gets-a-paced-aggregate.md)
 - [A rule's out-of-range order to a setting at another site committed, and was ignored](holds-and-stages/far-setting-ignores-a-rule.md)
+- [An order to another site's setpoint was dropped if its range narrowed meanwhile](holds-and-stages/far-setting-order-is-ignored.md)
 - [A commit that left a `safety` put's value in place let an older request undo it](holds-and-stages/first-word-ends-a-safety-put.md)
+- [Full slots shut `safety` out of a device](holds-and-stages/full-slots-shut-out-safety.md)
 - [A held fan left the dampers open (fixed)](holds-and-stages/held-fan-open-dampers.md)
+- [A fan that a hold had stopped still got its proof](holds-and-stages/held-fan-still-gets-its-proof.md)
 - [A held stage went on in other bags](holds-and-stages/held-stage-goes-on-in-other-bags.md)
 - [A held stage split when a device refused](holds-and-stages/held-stage-splits-when-a-device-refuses.md)
 - [A hold was timed from its proposal](holds-and-stages/hold-counted-from-proposal.md)
@@ -216,8 +235,14 @@
 - [A brief hold that was delivered late left the lists while it drove its output](holds-and-stages/late-brief-hold-is-not-listed.md)
 - [Readings that were dated late let an older match undo a `safety` put](holds-and-stages/late-dates-undo-a-safety-put.md)
 - [A returned token opened the gas, if the reading beside it had come late](holds-and-stages/late-reading-and-returned-token.md)
+- [A late welcome brought back a released hold](holds-and-stages/late-welcome-brings-back-a-released-hold.md)
+- [A late welcome lengthened a timed hold](holds-and-stages/late-welcome-lengthens-a-timed-hold.md)
 - [A later put hid under a hold that its own stage released](holds-and-stages/later-put-hides-under-its-released-hold.md)
 - [A later stage waited for a spent device's lost acknowledgement](holds-and-stages/later-stage-waits-long.md)
+- [`--leave-out` outlasted its order](holds-and-stages/leave-out-outlasts-its-order.md)
+- [Left-out holds crowded out a `safety` rule](holds-and-stages/left-out-holds-crowd-out-a-safety-rule.md)
+- [A left-out release went before an older put](holds-and-stages/left-out-release-goes-before-a-put.md)
+- [Left-out stages returned out of order](holds-and-stages/left-out-stages-return-out-of-order.md)
 - [A valve under local control passed an interlock](holds-and-stages/local-valve-passes-an-interlock.md)
 - [A loop committed the first of two puts to a fan](holds-and-stages/loop-commits-a-replaced-line.md)
 - [A loop moved its outputs after its sensor had failed](holds-and-stages/loop-moves-on-a-failed-sensor.md)
@@ -226,8 +251,10 @@
 - [A loop opened a damper after a hold had stopped its fan](holds-and-stages/loop-opens-damper-with-fan-off.md)
 - [A loop rested for nine minutes after its device was back](holds-and-stages/loop-rests-after-an-outage.md)
 - [A loop ran on the last aggregate of a building that was down](holds-and-stages/loop-runs-on-a-lost-buildings-aggregate.md)
+- [An equal put freed a stage that a hold was stopping](holds-and-stages/masked-put-frees-a-held-stage.md)
 - [A momentary command was given again](holds-and-stages/momentary-command-is-given-again.md)
 - [A wiped bolt never moved, and the next stage said locked](holds-and-stages/momentary-dropped.md)
+- [A `momentary` command that a power cut took showed `applied`](holds-and-stages/momentary-lost-in-a-power-cut.md)
 - [A new loop ran twice in a period](holds-and-stages/new-loop-runs-twice-in-a-period.md)
 - [A `none` on a device stopped the leader while a `then` waited](holds-and-stages/none-while-a-then-is-owed.md)
 - [A press from before a safety put opened the gas](holds-and-stages/old-event-undoes-a-safety-put.md)
@@ -235,6 +262,7 @@
 - [A part is `overdue` too soon if its commit waited for a majority](holds-and-stages/overdue-counts-from-the-proposal.md)
 - [The end of a hold, and a later stage, waited long after an outage](holds-and-stages/owed-work-waits-after-an-outage.md)
 - [A commit passed over another's hold behind its own timed one](holds-and-stages/own-timed-hold-hides-an-older-hold.md)
+- [A plain put commits on a blank device with no lock](holds-and-stages/plain-put-commits-on-a-join.md)
 - [A power cut just after acting restarted a long hold](holds-and-stages/power-cut-after-acting-restarts-a-long-hold.md)
 - [A device's power cut hid its last commands](holds-and-stages/power-cut-hides-commands.md)
 - [A start that waited for another building committed in a breach](holds-and-stages/promised-start-outruns-an-exempt-rule.md)
@@ -242,6 +270,7 @@
 - [A client's put left a pump running against a closed valve](holds-and-stages/put-under-exempt-hold-breaks-interlock.md)
 - [A queued event undid a `safety` put that committed with the firing before it](holds-and-stages/queued-match-ties-with-a-safety-put.md)
 - [A damper opened while its fan was held off](holds-and-stages/rd-passes-a-held-output.md)
+- [A read passed a left-out hold](holds-and-stages/rd-passes-a-left-out-hold.md)
 - [A device that joined again overran a long hold](holds-and-stages/rejoined-device-overruns-a-long-hold.md)
 - [A release misses a hold that waits after `then`](holds-and-stages/release-misses-a-hold-after-then.md)
 - [A release that ended nothing read like one that did (fixed)](holds-and-stages/release-says-applied-but-hold-stays.md)
@@ -252,13 +281,17 @@
 - [A returned token let a superseded rule undo a safety put](holds-and-stages/returned-token-undoes-safety-put.md)
 - [0.4 passed an interlock, and was written as 0](holds-and-stages/rounded-write-breaks-an-interlock.md)
 - [A rule starves beside a stage that waits for a person](holds-and-stages/rule-starves-beside-a-waiting-stage.md)
+- [A safety stop waited for a lesser commit's stage](holds-and-stages/safety-stop-waits-for-a-lesser-stage.md)
 - [`safety` waited behind long transactions](holds-and-stages/safety-waits-behind-a-flood.md)
+- [A second hold hid the order of a release](holds-and-stages/second-hold-hides-the-order-of-a-release.md)
 - [A transaction read a setting's old value after its change had committed](holds-and-stages/setpoint-reads-stale-after-its-change.md)
 - [A rule that kept setting itself off was never throttled if each turn took over a second](holds-and-stages/slow-loop-is-never-throttled.md)
 - [A superseded line hid a late command](holds-and-stages/split-stage-is-apart-in-silence.md)
 - [A stage went on after a commit had countered the one before it](holds-and-stages/stage-follows-a-first-word.md)
 - [A later stage was superseded while it still kept its point](holds-and-stages/stage-is-superseded-too-soon.md)
+- [A stage went on pausing after its device was back](holds-and-stages/stage-pauses-after-its-device-is-back.md)
 - [A stage ran before the put at another site above it](holds-and-stages/stage-runs-before-its-far-put.md)
+- [A staged `safety` put left a proof waiting](holds-and-stages/staged-safety-put-leaves-a-proof-waiting.md)
 - [A stored request that waits for a token undoes a safety put](holds-and-stages/stored-request-undoes-a-safety-put.md)
 - [The rest of a stage went ahead without its superseded command](holds-and-stages/superseded-command-leaves-its-stage.md)
 - [A superseded firing was also recorded as missed](holds-and-stages/superseded-firing-is-also-missed.md)
@@ -267,8 +300,14 @@
 - [A commit promised a later stage that could not be applied](holds-and-stages/then-part-is-not-voted-on.md)
 - [A setting's tidying undid a committed change](holds-and-stages/tidying-takes-a-newer-order.md)
 - [A pump ran its time behind a closed valve](holds-and-stages/timed-holds-never-stand-together.md)
+- [A damper that had never joined vetoed a rule that said `if able`](holds-and-stages/unjoined-damper-vetoes-if-able.md)
 - [A waiting command undid a safety put](holds-and-stages/waiting-command-undoes-safety-put.md)
+- [A waiting hold passed a newer latch](holds-and-stages/waiting-hold-passes-a-latch.md)
+- [A request that waits for a blank device keeps it from joining](holds-and-stages/waiting-request-delays-a-join.md)
 - [A rule that waited for a hold undid a safety command](holds-and-stages/waiting-rule-undoes-safety.md)
+- [A waiting stage passed a left-out safety hold](holds-and-stages/waiting-stage-passes-a-left-out-safety-hold.md)
+- [Waiting stages shut `safety` out of a device](holds-and-stages/waiting-stages-shut-out-safety.md)
+- [A wiped device dipped to an older left-out hold](holds-and-stages/wiped-device-dips-to-an-older-left-out-hold.md)
 - [A device that had lost its commands got a released hold back](holds-and-stages/wiped-device-gets-a-released-hold.md)
 
 ## Interfaces
@@ -285,6 +324,7 @@
 - [A BACnet write can commit after an edit has closed its point](interfaces/bacnet-write-crosses-an-edit.md)
 - [A point took a write just after an edit had closed it](interfaces/bacnet-write-to-a-point-just-closed.md)
 - [`rouse batteries` listed devices on the mains](interfaces/batteries-lists-mains.md)
+- [After an edit, the MQTT bridge went back to a coordinator that hung](interfaces/bridge-waits-for-a-hung-coordinator-after-an-edit.md)
 - [A stream that broke early gave old outcomes as new](interfaces/broken-first-stream-replays-old-outcomes.md)
 - [A node with no connection left shut out `safety`](interfaces/connections-shut-out-safety.md)
 - [A tap acknowledged an alarm that had just slid under it](interfaces/console-acknowledges-wrong-alarm.md)
@@ -348,6 +388,7 @@
 - [Shelved alarms were hidden from a search, and unmarked in the status](interfaces/shelved-alarms-are-miscounted.md)
 - [Six small false answers](interfaces/small-false-answers.md)
 - [Small faults of the connectors](interfaces/small-faults-of-the-connectors.md)
+- [A form in the console acted on a state that it had not shown](interfaces/stale-forms-in-the-console.md)
 - [The stream lost outcomes after restarts in turn](interfaces/stream-after-snapshot.md)
 - [A stream that broke before its first `position` hid its gap](interfaces/stream-broken-before-any-position-hides-its-gap.md)
 - [A stream that was cut in an id replayed outcomes](interfaces/stream-cut-in-an-id-replays-outcomes.md)
@@ -359,6 +400,7 @@
 - [A stream took 10 s to leave a frozen coordinator](interfaces/watch-leaves-a-frozen-node-late.md)
 - [The webhook missed an alarm while a post hung](interfaces/webhook-blind-while-a-post-hangs.md)
 - [`cluster-down` came 3 s later for each silent coordinator](interfaces/webhook-cluster-down-comes-late.md)
+- [A webhook left its site when the line was down](interfaces/webhook-leaves-its-site-when-the-line-is-down.md)
 - [The webhook last heard "cleared" of an open alarm](interfaces/webhook-left-believing-alarm-cleared.md)
 - [A second raising of an alarm was not passed on](interfaces/webhook-skips-second-raising.md)
 - [An alarm whose post had failed waited for as long as others kept coming](interfaces/webhook-starves-an-alarm-that-failed-once.md)
@@ -381,15 +423,21 @@
 - [A code that an `if` tests hid under another's alarm](matches-and-time/code-tested-by-if-hides-under-another.md)
 - [A commit over two buildings hid the end that came before it](matches-and-time/commit-over-two-buildings-hides-a-new-match.md)
 - [A zone's number that is compared by size hides under another's alarm](matches-and-time/compared-number-hides-under-another.md)
+- [A start rule that counted passed its stop](matches-and-time/counting-start-rule-passes-its-stop.md)
 - [A cut-off leader gives stale records as whole](matches-and-time/cut-off-leader-gives-stale-records-as-whole.md)
 - [A node that had just been cut off denied a new token](matches-and-time/cut-off-node-denies-a-new-token.md)
 - [A daily rule fired twice when a fast clock was put right](matches-and-time/daily-rule-fires-twice-after-a-fast-clock.md)
 - [A daily rule fired twice in autumn and not in spring](matches-and-time/daily-rule-twice-or-never.md)
 - [A dead alternative hid a match that a pause had kept from firing](matches-and-time/dead-alternative-hides-a-paused-match.md)
+- [One dead button filled the others](matches-and-time/dead-button-fills-the-other-buttons.md)
 - [A dead damper stalled its whole cell](matches-and-time/dead-damper-stalls-its-cell.md)
 - [A detector that died showing smoke hides the next fire](matches-and-time/dead-detector-hides-the-next-fire.md)
+- [A discard had no record](matches-and-time/discard-is-unrecorded.md)
+- [Discarded events filled a device that buildings share](matches-and-time/discarded-events-fill-a-shared-device.md)
 - [A backlog from before a gateway's start is dated late](matches-and-time/early-backlog-is-dated-late.md)
+- [An early event passed a hold in another building](matches-and-time/early-event-passes-a-far-hold.md)
 - [A gateway's question stopped a coordinator that was starting](matches-and-time/early-gateway-stops-a-starting-node.md)
+- [A reset from during smoke passed after a short stall](matches-and-time/early-reset-passes-after-a-short-stall.md)
 - [An edit's record blamed a healthy sensor](matches-and-time/edit-blames-a-healthy-alternative.md)
 - [An edit hides a timed match whose readings come late](matches-and-time/edit-hides-a-late-timed-match.md)
 - [An edit lines up the late readings of two sensors](matches-and-time/edit-lines-up-two-late-sensors.md)
@@ -402,12 +450,16 @@
 - [An event expired with no attempt on record](matches-and-time/expired-event-is-not-recorded.md)
 - [A commit took an expired event](matches-and-time/expired-event-is-taken.md)
 - [A failover and a wipe hid a miss](matches-and-time/failover-and-wipe-hide-a-miss.md)
+- [A match committed twice, unmarked, when a new leader heard a late word](matches-and-time/failover-before-a-late-word-repeats-a-match.md)
+- [A failover between a doubt and its commit lost the mark](matches-and-time/failover-forgets-a-doubt.md)
 - [A new leader forgets that a match began before an edit](matches-and-time/failover-forgets-a-match-from-before-an-edit.md)
 - [A match that had committed was also recorded as missed](matches-and-time/false-miss-after-failover.md)
 - [Another building's event expired with no record](matches-and-time/far-event-expires-unrecorded.md)
+- [Rules went on committing with an aggregate that a far reader had frozen](matches-and-time/far-reader-freezes-an-aggregate.md)
 - [A rule in another building sees a reading beside an old aggregate](matches-and-time/far-rule-sees-an-old-aggregate.md)
 - [Large commits in one building shut out work from the others](matches-and-time/far-work-starves-behind-large-commits.md)
 - [A gateway's fast clock stalled the rules of other cells](matches-and-time/fast-gateway-clock-stalls-other-cells.md)
+- [A faulty detector hid the next fire](matches-and-time/faulty-detector-hides-the-next-fire.md)
 - [With one coordinator down, a filling disk cost the majority](matches-and-time/filling-disk-stops-the-last-majority.md)
 - [A match that had fired was recorded as missed some time later](matches-and-time/fired-match-is-missed-later.md)
 - [A device's first join can raise a false "may have missed"](matches-and-time/first-join-raises-a-false-doubt.md)
@@ -423,6 +475,7 @@
 - [A restarted gateway never served its cell again](matches-and-time/gateway-stays-with-an-ignorant-coordinator.md)
 - [A hand-back outlasts a silence, and undoes a later change at the panel](matches-and-time/hand-back-outlasts-a-silence.md)
 - [A match that passed on before it fired is also missed](matches-and-time/handover-before-a-firing-is-also-missed.md)
+- [A hand-over discarded good presses](matches-and-time/handover-discards-good-presses.md)
 - [A request that waited for a handover undid a `safety` put](matches-and-time/handover-makes-a-request-newer.md)
 - [A rule kept ending with `budget` long after the last fault](matches-and-time/held-back.md)
 - [A hung disk leaves a restarted controller's slots empty](matches-and-time/hung-disk-leaves-slots-empty.md)
@@ -437,11 +490,13 @@
 - [A flicker that is heard late loses a `when for` match](matches-and-time/late-flicker-loses-a-when-for-match.md)
 - [One match fires twice when it passes to a detector that is heard late](matches-and-time/late-handover-splits-a-match.md)
 - [An alternative that joined late after a pause made an unmarked repeat](matches-and-time/late-join-hides-a-carrier.md)
+- [A late key let a press from during smoke through](matches-and-time/late-reading-admits-an-early-press.md)
 - [A late beginning swallowed the next match](matches-and-time/late-true-swallows-the-next-match.md)
 - [A device with a lost cluster's later epoch stayed deaf for good](matches-and-time/later-epoch-locks-a-device-out.md)
 - [Lent tokens kept a `when for` waiting, with no record of why](matches-and-time/lent-token-keeps-a-rule-waiting.md)
 - [Tokens that were lent in turn kept a `when for` from firing](matches-and-time/lent-token-restarts-a-timer.md)
 - [A long cut in the middle of a move stopped a rule, and then repeated it](matches-and-time/long-cut-repeats-a-moved-rule.md)
+- [A long list discarded good badges](matches-and-time/long-list-discards-good-badges.md)
 - [A rule that joins a sensor with a long queue drained it slowly](matches-and-time/long-queue-drains-slowly.md)
 - [Two ways in which a loop's integral grew too much](matches-and-time/loops-count-and-keep-too-much.md)
 - [A lost cluster waits for a coordinator that was removed](matches-and-time/lost-cluster-waits-for-a-removed-coordinator.md)
@@ -462,9 +517,12 @@
 - [One late press was recorded as missed twice](matches-and-time/one-late-event-is-missed-twice.md)
 - [One late match was recorded as missed twice](matches-and-time/one-late-match-is-missed-twice.md)
 - [One line's reading met another line that had found nothing](matches-and-time/one-line-stands-in-for-another.md)
+- [A sensor that was out of service hid the next leak](matches-and-time/out-of-service-sensor-hides-the-next-leak.md)
+- [An outage shortened a `when for` on an aggregate](matches-and-time/outage-shortens-an-aggregates-when-for.md)
 - [After an outage, an older safety put in another building ends a waiting match](matches-and-time/outage-supersedes-a-newer-match.md)
 - [A sensor's overflow in a pause made a false miss](matches-and-time/overflow-in-a-pause-makes-a-miss.md)
 - [Two hangs of a disk that overlap mislead the judge of plant rooms](matches-and-time/overlapping-hangs-mislead-the-judge.md)
+- [An overtaken start ran after its stop](matches-and-time/overtaken-start-runs-after-its-stop.md)
 - [A change at the panel after an unread restart was written over (mended)](matches-and-time/panel-change-after-a-restart-is-overwritten.md)
 - [A match that an unheard alternative carried into a pause fires again](matches-and-time/pause-forgets-a-blind-alternative.md)
 - [A pause swallowed safety matches](matches-and-time/pause-loses-safety-matches.md)
@@ -484,6 +542,7 @@
 - [The restart of one alternative raised a doubt](matches-and-time/restart-of-one-alternative-raises-a-doubt.md)
 - [A pump that had restarted was started against its closed valve](matches-and-time/restarted-pump-runs-against-its-valve.md)
 - [A restless sensor loses readings](matches-and-time/restless-sensor-loses-readings.md)
+- [A resume served a start after its stop](matches-and-time/resume-serves-a-start-after-its-stop.md)
 - [Rules that take two events each waited for each other for ever](matches-and-time/rivals-wait-in-a-circle.md)
 - [A match that a silence hid was missed with no record or alarm](matches-and-time/rooms-silent-miss.md)
 - [Six seeds had a wrong record, or seemed to](matches-and-time/rooms-wrong-record.md)
@@ -493,6 +552,7 @@
 - [A second line on a sensor hid a break that was heard late](matches-and-time/second-line-hides-a-late-break.md)
 - [A second match on a paused building's sensor never fired in another building](matches-and-time/second-match-in-a-far-pause-never-fires.md)
 - [A match that ended and began again in a pause never fired](matches-and-time/second-match-in-a-pause-never-fires.md)
+- [A second stop passed the start between the two](matches-and-time/second-stop-passes-a-start.md)
 - [A late press that was served was also recorded as missed](matches-and-time/served-press-is-also-missed.md)
 - [`rouse set` could not safely be run again](matches-and-time/set-prints-no-key.md)
 - [A shared counter kept a `when for` rule from ever firing](matches-and-time/shared-counter-starves-a-when-for.md)
@@ -507,6 +567,8 @@
 - [A coordinator stopped for a slow disk that was sound](matches-and-time/sound-disk-passes-for-slow.md)
 - [An older start undid a later stop](matches-and-time/stop-is-overtaken-by-an-older-start.md)
 - [Stopping a pump that waited for its interlock started plant](matches-and-time/stop-of-a-waiting-pump-starts-plant.md)
+- [A stop waited for a start whose lamp was dead](matches-and-time/stop-waits-for-a-start.md)
+- [A stop waited for a dead sleeper that only another button's rule needed](matches-and-time/stop-waits-for-another-buttons-dead-sleeper.md)
 - [A superseded event let a rule take another from before a `safety` put](matches-and-time/superseded-event-frees-an-older-one.md)
 - [Superseded events that never expire fill their device](matches-and-time/superseded-events-fill-their-device.md)
 - [A rule's first firing is marked as a possible repeat](matches-and-time/superseded-match-passes-for-a-firing.md)
@@ -550,14 +612,18 @@
 - [A rule on 120 actuators woke one of them 21 times](radio/crowded-cell-wakes-a-device-too-often.md)
 - [Rounds in a deep cell slowed each other](radio/deep-rounds-collide.md)
 - [A rule on long sleepers never committed](radio/deep-sleepers-are-never-served.md)
+- [A delayed frame opened a door for an expired badge](radio/delayed-frame-serves-an-expired-event.md)
 - [A device was not reached after its gateway's jam ](radio/device-is-not-reached-after-a-jam.md)
 - [A far sensor's report took 13.7 s with no fault](radio/insistent-reports-go-singly.md)
 - [A jammed cell six hops deep missed firings with no fault](radio/jammed-far-cell-misses-firings.md)
+- [A late frame let a pump start against a closed valve](radio/late-answer-starts-a-pump-against-its-valve.md)
 - [A late frame of an earlier life hid a wiped device](radio/late-frame-hides-a-wiped-device.md)
 - [A vote that came late put off the poll for a lost acknowledgement](radio/late-vote-puts-off-a-poll.md)
 - [A device with unfinished business fell silent](radio/locked-device-never-asks.md)
 - [A gateway's old silence left a healthy device out](radio/old-silence-leaves-a-device-out.md)
+- [A press during a slow join was lost with no alarm](radio/press-during-a-rejoin-is-lost-in-silence.md)
 - [A device with many tuples was listed with old ones](radio/readings-lose-points-past-32-tuples.md)
+- [A device that was told to join again never ended its timed hold](radio/rejoining-device-never-ends-its-timed-hold.md)
 - [A device that came back from a jam was sought in its windows, and not called](radio/return-is-noticed-late.md)
 - [A `safety` call waited for seconds while badges swamped its cell](radio/safety-call-waits-in-a-swamped-cell.md)
 - [A sensor was blamed for a slow gateway](radio/sensor-blamed-for-a-slow-gateway.md)
@@ -569,6 +635,8 @@
 ## Replication and overload
 
 - [A joining device's part showed applied before it had acted](replication-and-overload/applied-before-snapshot.md)
+- [An overloaded leader discarded a good press](replication-and-overload/busy-leader-discards-a-good-press.md)
+- [An overloaded leader ran a start after its stop](replication-and-overload/busy-leader-runs-a-start-after-its-stop.md)
 - [A cell stayed with a gateway that could not hear its devices](replication-and-overload/cell-stays-with-a-deaf-gateway.md)
 - [The plant's check took a breaker's wait for a new failure](replication-and-overload/check-blames-a-breakers-wait.md)
 - [A coordinator never started again after a building of one replica had moved to it](replication-and-overload/coordinator-never-starts-after-a-move.md)
@@ -581,12 +649,14 @@
 - [Following a large bag ran coordinators out of memory](replication-and-overload/following-a-large-bag-kills-coordinators.md)
 - [A new building waited for a founder that died as it was placed](replication-and-overload/founder-dies-before-its-shard-begins.md)
 - [A full disk was taken for a damaged one](replication-and-overload/full-disk-advice.md)
+- [A neighbour took `safety`'s quarter of the heap](replication-and-overload/full-neighbour-takes-safetys-quarter.md)
 - [A coordinator with a hung disk counted as a spare](replication-and-overload/hung-disk-counts-as-spare.md)
 - [A node with a hung disk hid a new building](replication-and-overload/hung-disk-node-hides-a-new-building.md)
 - [A late message made a node deaf to a peer](replication-and-overload/late-message-deafens-node.md)
 - [A late message made its sender seem far, and a lock never ended](replication-and-overload/late-message-lengthens-the-round-trip.md)
 - [A grown cluster was founded anew, empty](replication-and-overload/lone-founder-wiped.md)
 - [A site's only coordinator ran a building that had moved away](replication-and-overload/lone-site-trusts-an-old-disk.md)
+- [Many waiting stages stalled a leader](replication-and-overload/many-waiting-stages-stall-a-leader.md)
 - [A new building was placed on two dead coordinators](replication-and-overload/new-building-founded-on-two-dead-nodes.md)
 - [A new building waited for a founder whose disk hung](replication-and-overload/new-shard-waits-for-a-hung-founder.md)
 - [Four new coordinators founded a cluster while the lone one that they were to join was stopped](replication-and-overload/newcomers-found-over-a-lone-node.md)
@@ -606,6 +676,7 @@
 - [Four of five waited for the fifth, whose log had once been empty](replication-and-overload/recovery-waits-for-a-once-empty-member.md)
 - [A removed coordinator went on listing itself](replication-and-overload/removed-node-is-never-told.md)
 - [`member add` and `apply` moved replicas to a dead coordinator](replication-and-overload/replicas-move-to-a-dead-node.md)
+- [A restart during a removal lost the audit](replication-and-overload/restart-in-a-member-remove-loses-the-audit.md)
 - [With two coordinators and one replica, a restarted building waits for the other coordinator](replication-and-overload/restart-waits-for-the-other-of-two.md)
 - [A coordinator that had been away answered from its old directory](replication-and-overload/returning-coordinator-answers-from-old-directory.md)
 - [service-stops-on-bad-days](replication-and-overload/service-stops-on-bad-days.md)
@@ -620,6 +691,8 @@
 - [The status calls the only bridge safe to restart](replication-and-overload/status-calls-the-only-bridge-safe.md)
 - [Two slow disks were both safe to restart](replication-and-overload/two-slow-disks-pass-for-spares.md)
 - [One unlucky round shut out a safety rule for 30 s](replication-and-overload/unlucky-round-shuts-out-safety.md)
+- [Waiting puts overran the bags](replication-and-overload/waiting-puts-overrun-the-bags.md)
+- [Waiting rules had `safety` requests refused](replication-and-overload/waiting-rules-refuse-safety-requests.md)
 - [An event of a withheld part was taken twice](replication-and-overload/withheld-part-gives-its-event-back.md)
 - [A withheld `safety` put raised `hold-ended`](replication-and-overload/withheld-put-claims-to-end-a-hold.md)
 
@@ -676,8 +749,11 @@
 - [Removing a device crashed the leader](site-edits/health-of-a-removed-device.md)
 - [An interlock with a template's variable in a string forbade nothing](site-edits/interlock-ignores-template-string.md)
 - [An interlock could be removed without `--disarm`](site-edits/interlock-removed-without-disarm.md)
+- [A unit that came back under another name had lost its latch](site-edits/latch-is-lost-when-a-device-returns-renamed.md)
+- [Making a point `momentary` ended its latch](site-edits/momentary-edit-ends-a-latch.md)
 - [Moving a building fired an unchanged rule again](site-edits/moving-a-building-fires-a-rule-again.md)
 - [A unit with a max of 60 was driven to 90](site-edits/narrowed-range-drives-past-max.md)
+- [A narrower range dropped a left-out `safety` put](site-edits/narrower-range-drops-a-left-out-safety-put.md)
 - [A new device inherited a latch](site-edits/new-device-inherits-a-latch.md)
 - [A new device showed `ok` on a removed one's word](site-edits/new-device-inherits-a-removed-ones-health.md)
 - [A hold that waited after then was stranded](site-edits/owed-hold-escapes-plan.md)
@@ -692,6 +768,7 @@
 - [`plan` and `replay` missed a schedule that a new time zone moves](site-edits/plan-misses-a-schedule-in-a-new-zone.md)
 - [plan did not list a firing that followed a rename](site-edits/plan-omits-firing-after-rename.md)
 - [A point was removed under a prepared branch](site-edits/point-removed-under-a-promise.md)
+- [A lower `max` dropped a left-out `safety` put](site-edits/range-edit-drops-a-left-out-safety-put.md)
 - [A late join of an earlier life shut a device out](site-edits/refitted-device-stays-refused.md)
 - [A refused edit disabled a rule, and a rollback brought back an order that had been ended](site-edits/refused-apply-disables-a-rule.md)
 - [Boards with new keys and old flash never joined](site-edits/rekeyed-board-never-joins.md)
@@ -725,6 +802,7 @@
 - [A replay left out a command that came just before its end](site-edits/replay-omits-its-last-command.md)
 - [A replay split a person's transaction](site-edits/replay-splits-a-persons-transaction.md)
 - [`replay` took a renamed probe's limit alarm for another](site-edits/replay-takes-a-renamed-limit-for-another.md)
+- [A rollback ended an order that a device is out of service](site-edits/rollback-ends-out-of-service.md)
 - [Rolling back a first `hardware_id` named a unit that does not exist](site-edits/rollback-of-an-id-names-no-unit.md)
 - [Rolling back a rename let a replaced unit back in](site-edits/rollback-of-rename-readmits-old-unit.md)
 - [A disabled rule fired when it was renamed with its devices](site-edits/rule-renamed-with-its-room-escapes-disable.md)
@@ -736,6 +814,7 @@
 - [A template's name stayed unfilled in a string](site-edits/template-name-in-string.md)
 - [A unit under a new name repeated nonces](site-edits/unit-under-a-new-name.md)
 - [Two units that swapped ids across buildings both stopped working](site-edits/units-swapped-across-buildings.md)
+- [Waiting stages hid a part from an edit](site-edits/waiting-stages-hide-a-part-from-an-edit.md)
 - [A rule that only watched changed whose hold another rule released](site-edits/watch-only-rule-redirects-a-release.md)
 - [`where has` dropped a line with no warning](site-edits/where-has-drops-a-line-without-warning.md)
 - [A reason passes for a rollback](site-edits/why-passes-for-a-rollback.md)
@@ -753,6 +832,7 @@
 - [A later commit was credited to an expected firing that never happened](testing/expects-does-not-fail.md)
 - [A test killed the gateway in the middle of a retry](testing/gateway-killed-in-a-retry.md)
 - [independent-check-misjudges](testing/independent-check-misjudges.md)
+- [The independent check waited for ever for a judge that was killed](testing/killed-judge-hangs-the-check.md)
 - [A simulated device in its own process could be deaf for good](testing/lone-device-cannot-read-bundles.md)
 - [Random histories with jams lost a match, and recorded some that never were](testing/match-oracle.md)
 - [The judge called skipped readings false misses in a run that was cut short](testing/peak-records-a-false-miss.md)
@@ -802,6 +882,7 @@
 - [A rule that wrote a note beside what it reads was throttled as a loop](transactions/own-note-throttles-a-rule.md)
 - [A branch in doubt blinds a sensor](transactions/reader-in-doubt-blinds-a-sensor.md)
 - [Readers of one fan held up a `safety` rule](transactions/readers-of-a-fan-block-a-safety-rule.md)
+- [The repeat of an order that had done nothing undid a later one](transactions/repeated-idle-order-undoes-a-later-one.md)
 - [A rule saw half of a commit](transactions/rule-sees-half-a-transaction.md)
 - [Comfort commands held up smoke control](transactions/safety-behind-comfort.md)
 - [A safety transaction that had waited for a tuple ranked last](transactions/safety-loses-its-head-start.md)
@@ -840,13 +921,21 @@
 - [A modulating output refused a safety stop](wired-equipment/bacnet-modulating-output-is-a-fault.md)
 - [A renamed BACnet device took its own slots for an override](wired-equipment/bacnet-rename-leaves-an-override.md)
 - [A BACnet site was told to fill in wake periods](wired-equipment/bacnet-site-in-mid-upgrade.md)
+- [Commands went to a BACnet controller that had taken the address](wired-equipment/bacnet-writes-to-a-controller-that-took-the-address.md)
+- [A blackout started a brief hold on wired equipment again](wired-equipment/blackout-replays-a-brief-wired-hold.md)
+- [A moment's silence kept a wired hold on while the coordinators were down](wired-equipment/blip-keeps-a-wired-hold-on.md)
+- [Busy MQTT meters hid a leak for minutes, with no alarm](wired-equipment/busy-meters-hide-a-leak-for-minutes.md)
 - [A fan stayed off after 10 s without power](wired-equipment/drive-locked-out-after-power-blip.md)
+- [A long hold that had run out started a wired pump again](wired-equipment/expired-hold-restarts-a-wired-pump.md)
 - [A gateway without its files started a stopped fan](wired-equipment/gateway-data-follows-the-directory.md)
 - [Equipment whose files could not be made stayed out of service](wired-equipment/gateway-full-disk-leaves-equipment-out.md)
 - [A gateway's hung disk kept a timed hold](wired-equipment/gateway-hung-disk-keeps-a-timed-hold.md)
 - [A restarted gateway starts a stopped fan again](wired-equipment/gateway-restart-restarts-a-stopped-fan.md)
 - [An ignored write passed for rounding (mended)](wired-equipment/ignored-write-passes-for-rounding.md)
 - [An undelivered command shows as the last known value](wired-equipment/last-known-shows-an-undelivered-command.md)
+- [The last points of a busy meter were never reported](wired-equipment/last-point-of-a-busy-meter-is-never-reported.md)
+- [A left-out release jammed restarted equipment](wired-equipment/left-out-release-jams-restarted-equipment.md)
+- [The first LoRaWAN frame after a join was ignored](wired-equipment/lorawan-first-frame-after-a-join-is-dropped.md)
 - [A write that was answered with "accepted" was made 46 times](wired-equipment/modbus-accepted-is-written-again.md)
 - [A drive that was busy for seconds stayed in `fault`](wired-equipment/modbus-busy-drive-is-given-up-for-good.md)
 - [A drive that was briefly busy kept a timed hold until the coordinators returned](wired-equipment/modbus-busy-drive-keeps-hold-without-coordinators.md)
@@ -894,16 +983,21 @@
 - [Moved equipment had two writers](wired-equipment/moved-equipment-has-two-writers.md)
 - [A gateway on an old copy of its folder forgot a hold](wired-equipment/old-gateway-folder-lifts-safety-hold.md)
 - [A gateway wrote to equipment that had been taken from it (mended as far as Modbus allows)](wired-equipment/old-gateway-writes-after-a-forced-move.md)
+- [A released hold came back behind another left-out command](wired-equipment/released-hold-returns-behind-another-left-out-command.md)
 - [A renamed drive is written its initial values](wired-equipment/rename-writes-initial.md)
 - [Renamed files were not synced in their folders (mended)](wired-equipment/renames-are-not-synced.md)
+- [A restarted drive was started against a left-out stop](wired-equipment/restarted-drive-starts-against-a-left-out-stop.md)
 - [A resume starts a fan that was stopped at its panel](wired-equipment/resume-restarts-a-stopped-fan.md)
 - [After coordinators came back on old disks, a gateway took its own write for an override](wired-equipment/resume-takes-own-write-for-override.md)
 - [On a slow disk, edited equipment never came back](wired-equipment/slow-gateway-disk-locks-out-edited-equipment.md)
 - [A computed value locked a fan out](wired-equipment/small-rounding-locks-equipment-out.md)
 - [A suspended gateway overran a hold, and trusted an old report (mended)](wired-equipment/suspended-gateway-overruns-a-hold.md)
 - [An uptime that ran over unread started a stopped fan (mended)](wired-equipment/unread-wrap-restarts-a-stopped-fan.md)
+- [The trend of a sensor that refused every read showed its last reading](wired-equipment/unreadable-modbus-sensor-keeps-its-trend.md)
 - [A write that never reached the gateway's disk started a stopped fan again (mended)](wired-equipment/unsaved-write-restarts-a-stopped-fan.md)
 - [An override that nobody saw was written over](wired-equipment/unseen-override-is-written-over.md)
+- [A left-out put that could never be taken blocked a release](wired-equipment/untakeable-left-out-put-blocks-a-release.md)
 - [A gateway with wired equipment kept its cell when its radio died](wired-equipment/wired-cell-keeps-a-dead-radio.md)
 - [Wired sensors used up their cell's ration of samples](wired-equipment/wired-samples-starve-a-cell.md)
 - [An uptime that runs over passes for a restart](wired-equipment/wrapped-uptime-restarts-a-stopped-fan.md)
+- [A cache that Zigbee2MQTT published for Home Assistant passed as fresh](wired-equipment/zigbee-cache-sent-for-home-assistant-passes-as-fresh.md)

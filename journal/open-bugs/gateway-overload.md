@@ -120,7 +120,7 @@ and by simulated shortages of 55 s whose record was judged without its faults. O
 In simulation, locks outlast 30 s with coordinators at 0.07 of what they need, and with gateways at 0.18. A gateway at 0.15 spends three quarters of its time on frames that it drops. [That has since been eased](#a-gateway-with-an-eighth-of-its-time).
 `LongShortageTest` has the expected failure. `applied` also shows over 5 s late with coordinators at an eighth.
 
-`ShortOfTimeTest` still fails, with 6 of 60 rules held back for about 35 s. Not blaming the channel for a vote that a starved gateway explains left 7, and was not kept.
+`ShortOfTimeTest` then still failed, with 6 of 60 rules held back for about 35 s. It has passed since the changes after 0.5.0, none of which aimed at it, so its timing may only have moved. Not blaming the channel for a vote that a starved gateway explains left 7, and was not kept.
 
 **The real runs, before and after.** Each ran once, on a shared machine.
 

@@ -32,4 +32,7 @@ rule matches without them. Other buildings need the readings for that, so they g
 it now lingers only on those that carried it. Hiding a reading met a `none`: one that breaks a `none` now stays. The return counted as a blind time,
 which fired a `safety` rule with `none` again: it is now only a time that was not followed. `DisbelievedSensorTest` has a case of each.
 
+**The site's column is no order.** Soak seeds 10110975 and 86008536 failed `no-silent-miss`, since a device with `out_of_service` in `devices.csv` had its readings hidden too.
+The manual says that a line which names such a device still uses it. Only an operator's order hides them now.
+
 **Left.** A `none` that the sensor's reading meets still matches, and is refused. A new leader takes every fitting reading for a carrier.

@@ -179,15 +179,24 @@ class DisbelievedSensorTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void aLineStillUsesOneThatOnlyTheSiteHasOutOfService(String building) throws IOException {
+        play(
+                "when; rd %s/spare ('v', true); do; put a/valve ('v', 0)".formatted(building),
+                "given %s/spare ('v', true) | expect firing of r".formatted(building));
+    }
+
     private void play(String rule, String... steps) throws IOException {
-        StringBuilder devices = new StringBuilder("device,gateway,wake_period_s,on_demand\n");
+        StringBuilder devices = new StringBuilder("device,gateway,wake_period_s,on_demand,out_of_service\n");
         StringBuilder points = new StringBuilder("device,point,role,type,initial\n");
-        for (String sensor : "a/armed a/leak-1 a/leak-2 b/leak-1 b/leak-2".split(" ", -1)) {
-            devices.append(sensor + "," + sensor.charAt(0) + "/gw,5,yes\n");
+        for (String sensor : "a/armed a/leak-1 a/leak-2 b/leak-1 b/leak-2 a/spare b/spare".split(" ", -1)) {
+            devices.append(
+                    sensor + "," + sensor.charAt(0) + "/gw,5,yes," + (sensor.endsWith("spare") ? "yes" : "") + "\n");
             points.append(sensor + ",v,sensor,boolean,false\n");
         }
         write("gateways.csv", "gateway\na/gw\nb/gw\n");
-        write("devices.csv", devices + "a/valve,a/gw,5,yes\na/panel,a/gw,5,yes\n");
+        write("devices.csv", devices + "a/valve,a/gw,5,yes,\na/panel,a/gw,5,yes,\n");
         write("points.csv", points + "a/valve,v,actuator,number,100\na/panel,v,event,boolean,\n");
         write("rules/a.rules", "rule r; " + rule + "; end\n");
         write("rules/a.test", "test 'one'\nwait 1m\n" + String.join("|", steps).replace('|', '\n') + "\nend\n");

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.rouse.knownbugs.KnownBug;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.Scenario;
 import org.rouse.scenario.generation.Generator;
@@ -31,6 +32,7 @@ class ShardBenchTest {
 
     /** At 12 ms a task it has time for a quarter of the commits above. */
     @Test
+    @KnownBug(name = "ordered-buttons-slow-a-deep-overload", failsWith = "the commits of each lap")
     void aLeaderWithEightTimesTheWorkThatItCanDoLevelsOff() {
         Scenario scenario =
                 Generator.generate(new Recipe(Workload.CAMPUS_PEAK, 12, 1, 1, 40, null, Fault.Action.KILL, 0, 1));

@@ -276,7 +276,9 @@ final class TrendRecorder {
             see(name, DeviceVisibility.NOTHING, tick);
             see(name, DeviceVisibility.NOTHING, nowTick);
             unseen(name, tick, nowTick);
-        } else if (wasDisbelieved && sample.getKind() != Sample.Kind.BOOT && !SensorTrust.isOutOfService(state, name)) {
+        } else if (wasDisbelieved
+                && sample.getKind() != Sample.Kind.BOOT
+                && HealthFacts.shown(state, name) != Fitness.OUT_OF_SERVICE) {
             see(name, DeviceVisibility.READINGS, tick);
         }
         int index = sample.getPoint();

@@ -53,8 +53,13 @@ public final class SensorTrust {
         return !WiredSpecs.isWired(spec) || sampled.getTakenSteadyUs() - sinceUs > WiredSpecs.LONGEST_UNREAD_US;
     }
 
+    /** By an operator's order. A line that names a device which only the site has out of service still uses it. */
     public static boolean isOutOfService(ShardState state, String bag) {
-        return HealthFacts.shown(state, bag) == Fitness.OUT_OF_SERVICE;
+        if (HealthFacts.shown(state, bag) != Fitness.OUT_OF_SERVICE) {
+            return false;
+        }
+        DeviceSpec spec = state.plan.devices().get(bag);
+        return spec != null && !spec.getOutOfService();
     }
 
     public static boolean isCopyOutOfService(ShardState state, String bag) {

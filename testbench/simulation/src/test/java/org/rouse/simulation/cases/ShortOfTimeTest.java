@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rouse.knownbugs.KnownBug;
 import org.rouse.record.FaultLine;
 import org.rouse.scenario.Fault;
 
@@ -34,7 +33,6 @@ class ShortOfTimeTest {
     }
 
     @Test
-    @KnownBug(name = "gateway-overload", failsWith = "the rooms whose rules are held back")
     void noRuleIsHeldBackForABatteryHalfAMinuteAfterItsEnd() {
         stage.rules("bag a/census holds (\"count\", 0)");
         for (int room = 0; room < ROOMS; room++) {

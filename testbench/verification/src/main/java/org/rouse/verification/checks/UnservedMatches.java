@@ -111,6 +111,7 @@ final class UnservedMatches {
     /** Whether a sensor that the rule cannot do without began it while out of service, and stayed so to its end. That is no match. */
     private boolean isCarriedOutOfService(Rule rule, Stretch real, long endUs) {
         return real.begin().line() instanceof DeviceLine sample
+                && !requireNonNull(history.device(sample.device())).spec().outOfService()
                 && rule.when().stream().noneMatch(line -> line.is(Line.Verb.OR))
                 && rule.when().stream()
                         .anyMatch(
