@@ -94,6 +94,35 @@ class StageInItsTurnTest {
         assertThat(site.moves("b1/damper")).hasSize(opens ? 1 : 0);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            hold b1/fan ('v', 80) for 4s                              | false
+            hold b1/fan ('v', 80) for 100s                            | false
+            put b1/valve ('v', 1); then; hold b1/fan ('v', 80) for 4s | false
+            hold b1/fan ('v', 80) for 200s                            | true
+            put b1/fan ('v', 80); hold b1/fan ('v', 80) for 4s        | true
+            hold b1/fan ('v', 100) for 4s; then; hold b1/fan ('v', 80) | true
+            """)
+    void aProofEndsWithTheTimedHoldAboveIt(String start, boolean opens) {
+        commit(NORMAL, start + PROOF + OPEN);
+        site.pass(105);
+        assertThat(site.alarms("b1", "unproven")).hasSize(opens ? 0 : 1);
+
+        flow();
+
+        assertThat(site.moves("b1/damper")).hasSize(opens ? 1 : 0);
+    }
+
+    @Test
+    void aProofEndsWithABriefHoldThatAWipeCutsShort() {
+        commit(NORMAL, "hold b1/fan ('v', 80) for 50s" + PROOF + OPEN);
+        site.wipe("b1/fan");
+        site.pass(5);
+        flow();
+
+        assertThat(site.moves("b1/damper")).isEmpty();
+    }
+
     @Test
     void aLeftOutHoldOvertakesAProof() {
         commit(NORMAL, "put b1/fan ('v', 80)" + PROOF + OPEN);

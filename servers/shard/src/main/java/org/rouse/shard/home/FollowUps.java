@@ -44,6 +44,7 @@ import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.ProofWaits;
 import org.rouse.shard.state.StagedParts;
+import org.rouse.shard.state.TimedHoldsAbove;
 
 /**
  * Carries out what stands after {@code then}, once every earlier stage is over in every shard.
@@ -315,10 +316,12 @@ public final class FollowUps {
     private void watchProof(TxnId txn) {
         for (StagedPart part : ProofWaits.awaited(context.state(), txn)) {
             context.wakeups().add(part.getBag(), new ProofNews(this, part.getBag()));
-            reviewBy(ProofWaits.dueUs(part) + 1, txn);
+            long dueUs = Math.min(
+                    ProofWaits.dueUs(part), TimedHoldsAbove.nextEndUs(context.state(), txn, context.steadyUs()));
+            reviewBy(dueUs + 1, txn);
             Course course = course(txn);
-            if (course.proofDueUs != ProofWaits.dueUs(part)) {
-                course.proofDueUs = ProofWaits.dueUs(part);
+            if (course.proofDueUs != dueUs) {
+                course.proofDueUs = dueUs;
                 context.agenda().after(Math.max(0, course.proofDueUs + 1 - context.steadyUs()), () -> changed(txn));
             }
             ProofWatch.endIfOver(home, txn, course.attempt == null ? null : course.attempt.hindrance());

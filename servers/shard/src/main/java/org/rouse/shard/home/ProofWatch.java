@@ -28,6 +28,7 @@ import org.rouse.shard.proto.StagedPart;
 import org.rouse.shard.state.Plan;
 import org.rouse.shard.state.ProofWaits;
 import org.rouse.shard.state.ShardState;
+import org.rouse.shard.state.TimedHoldsAbove;
 import org.rouse.tuples.Pattern;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
@@ -99,6 +100,7 @@ final class ProofWatch {
             return;
         }
         StagedPart overtaken = ProofWaits.overtaken(state, txn);
+        String lapsed = TimedHoldsAbove.lapsed(state, txn, context.steadyUs());
         StagedPart unshown = unshown(state, awaited);
         StagedPart part = unshown != null ? unshown : awaited.get(0);
         String proof = Protos.pattern(part.getProofs(0).getPatternList()).toString();
@@ -108,6 +110,8 @@ final class ProofWatch {
         if (overtaken != null) {
             why = overtaken.getBag() + " was given another command during the wait for " + proof;
             particulars = ", by " + Protos.text(overtaken.getOvertakenBy());
+        } else if (lapsed != null) {
+            why = "the timed hold on " + lapsed + " ended during the wait for " + proof;
         } else if (home.deliveries.firstUnfinishedAtThisSite(txn)
                 < part.getStage().getNumber()) {
             why = "the lines above the proof " + proof + " were not applied within " + time;

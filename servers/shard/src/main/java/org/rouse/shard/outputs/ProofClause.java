@@ -12,16 +12,18 @@ import org.rouse.shard.state.Lists;
 import org.rouse.shard.state.Ops;
 import org.rouse.shard.state.ProofWaits;
 import org.rouse.shard.state.ShardState;
+import org.rouse.shard.state.TimedHoldsAbove;
 
 /** Lets a stage with a proof commit only while its wait lasts, and has each course that a transaction may take judged by itself. */
 public final class ProofClause {
     private ProofClause() {}
 
-    /** Whether the stage is the one whose proof is awaited, its time is not up, and no other commit has ended its wait. */
+    /** Whether the stage is the one whose proof is awaited, its time is not up, and neither another commit nor a hold's end has ended its wait. */
     public static boolean isOpen(ShardState state, Stage stage, long nowUs) {
         return Lists.any(
                         ProofWaits.awaited(state, stage.getTxn()),
                         part -> part.getStage().equals(stage) && nowUs <= ProofWaits.dueUs(part))
+                && TimedHoldsAbove.lapsed(state, stage.getTxn(), nowUs) == null
                 && ProofWaits.overtaken(state, stage.getTxn()) == null;
     }
 

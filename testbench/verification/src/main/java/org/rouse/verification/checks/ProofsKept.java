@@ -15,6 +15,7 @@ import org.rouse.rules.Line;
 import org.rouse.rules.Priority;
 import org.rouse.rules.Proofs;
 import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
 import org.rouse.verification.history.ProofCourse;
 import org.rouse.verification.history.Spans;
@@ -100,7 +101,8 @@ final class ProofsKept {
 
     private void judgeFailure(Commit commit, int stage, Commit last, @Nullable Attempt failure) {
         long overtakenUs = decidedUs(overtaker(commit, stage, last, true));
-        long perhapsOvertakenUs = decidedUs(overtaker(commit, stage, commit, false));
+        long perhapsOvertakenUs =
+                Math.min(decidedUs(overtaker(commit, stage, commit, false)), firstLapseUs(commit, stage));
         long withinUs = withinUs(commit, stage);
         long endedUs = failure == null ? history.endUs() : failure.decidedUs();
         long spareUs = NOTICED_WITHIN_US + history.slackUs();
@@ -124,6 +126,22 @@ final class ProofsKept {
                 && failuresBySensor.merge(sensor, 1L, Long::sum) > alarms.raisings(ProofCourse.UNPROVEN, sensor)) {
             findings.add("a failed proof raised no alarm", failure);
         }
+    }
+
+    /** The earliest that one of the commit's own timed holds above the proof can end: in its time, or with a fault of its device. */
+    private long firstLapseUs(Commit commit, int stage) {
+        long fromUs = history.proposedUs(commit);
+        long firstUs = Spans.FOREVER_US;
+        for (RecordedOp op : commit.attempt().ops()) {
+            long lastsUs = op.claim() == null ? 0 : op.claim().lastsUs();
+            if (lastsUs > 0 && op.writtenStage() < stage) {
+                DeviceHistory device = requireNonNull(history.device(op.bag()));
+                boolean isDisturbed =
+                        history.outages().preventing(List.of(device)).touches(fromUs, fromUs + lastsUs);
+                firstUs = Math.min(firstUs, isDisturbed ? fromUs : fromUs + lastsUs);
+            }
+        }
+        return firstUs;
     }
 
     private boolean endsAsASafetyPut(Commit commit, RecordedOp op, RecordedOp hold) {
