@@ -42,6 +42,26 @@ class ProofsKeptTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"put, 80, false", "hold, 80, false", "hold, 0, true"})
+    void besideATimedHoldOnlyAnotherValueEndsAWaitEarly(String verb, int speed, boolean isLegal) {
+        plant.client(2_000, NORMAL, "hold a/fan ('v', 80) for 30s as client:ann");
+        plant.client(3_000, NORMAL, verb + " a/fan ('v', " + speed + ")");
+        fail(3_100);
+
+        plant.judge(isLegal, Check.PROOFS, "no cause");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"80, true", "0, false"})
+    void aHoldThatHasLapsedLeavesNoDoubtThatAWaitIsOvertaken(int speed, boolean isLegal) {
+        plant.client(2_000, NORMAL, "hold a/fan ('v', 80) for 1s as client:ann");
+        plant.client(9_000, NORMAL, "hold a/fan ('v', " + speed + ")");
+        plant.carriesOut(10_000, origin, 1, "a/s", "a/damper");
+
+        plant.judge(isLegal, Check.PROOFS, "overtaken");
+    }
+
+    @ParameterizedTest
     @CsvSource({"11010, true, ''", "9000, false, no cause", "13000, false, went on after it was over"})
     void aProofFailsWhenItsTimeIsUp(int atMs, boolean isLegal, String words) {
         fail(atMs);

@@ -3,8 +3,11 @@ package org.rouse.verification.checks;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rouse.record.RecordedOp;
 import org.rouse.rules.Owners;
@@ -12,14 +15,19 @@ import org.rouse.rules.Priority;
 import org.rouse.tuples.Tuple;
 import org.rouse.tuples.Value;
 import org.rouse.verification.history.Commit;
+import org.rouse.verification.history.CommittedPart;
 import org.rouse.verification.history.DeviceHistory;
 import org.rouse.verification.history.History;
+import org.rouse.verification.history.Spans;
+import org.rouse.verification.history.Times;
 
 /**
- * Finds the commits that give an output above a proof another committed value. Outputs are played from commits alone, which do not tell
- * when a timed hold ends, so beside one of those a change is only possible.
+ * Finds the commits that give an output above a proof another committed value. A timed hold may have ended at any time until it
+ * surely has, so beside one of those a change is only possible.
  */
 final class CoveredProofs {
+    private static final long HEARD_WITHIN_US = 5 * Times.SECOND_US;
+
     private final History history;
     private final Sources sources;
 
@@ -42,18 +50,24 @@ final class CoveredProofs {
         for (RecordedOp own : above) {
             Played output = new Played(own);
             for (Commit commit : history.commits()) {
-                Tuple before = output.value();
-                boolean wasTimed = output.isTimed();
+                List<RecordedOp> before = output.holdsAt(commit.decidedUs());
+                Tuple baseBefore = output.base;
                 if (!commit.isDelivery()
                         && output.play(commit)
                         && commit.index() > since.index()
                         && !commit.origin().equals(waiter)
                         && !Owners.TIME_IS_UP.equals(commit.attempt().rule())) {
-                    boolean isSure = !wasTimed && !output.isTimed();
-                    if (!isSure
-                            || (!Objects.equals(before, output.value())
-                                    && !Objects.equals(own.tuple(), output.value()))) {
-                        changes.add(new Change(commit, isSure));
+                    List<RecordedOp> after = output.holdsAt(commit.decidedUs());
+                    List<RecordedOp> unsure = Stream.concat(before.stream(), after.stream())
+                            .filter(CoveredProofs::isTimed)
+                            .distinct()
+                            .toList();
+                    if (waysToHaveEnded(unsure).anyMatch(ended -> {
+                        Tuple value = value(output.base, after, ended);
+                        return !Objects.equals(value, value(baseBefore, before, ended))
+                                && !Objects.equals(value, own.tuple());
+                    })) {
+                        changes.add(new Change(commit, unsure.isEmpty()));
                     }
                 }
             }
@@ -61,10 +75,32 @@ final class CoveredProofs {
         return changes;
     }
 
+    private static boolean isTimed(RecordedOp hold) {
+        return requireNonNull(hold.claim()).lastsUs() > 0;
+    }
+
+    /** Only the top hold before a commit and the one after it matter, so it is enough to keep any two of them, or fewer. */
+    private static Stream<List<RecordedOp>> waysToHaveEnded(List<RecordedOp> timed) {
+        return Stream.concat(
+                Stream.of(timed), timed.stream().flatMap(one -> timed.stream().map(other -> timed.stream()
+                        .filter(hold -> !hold.equals(one) && !hold.equals(other))
+                        .toList())));
+    }
+
+    private static @Nullable Tuple value(@Nullable Tuple base, List<RecordedOp> holds, List<RecordedOp> ended) {
+        return holds.stream()
+                .filter(hold -> !ended.contains(hold))
+                .reduce((older, newer) ->
+                        HoldStack.priority(newer).compareTo(HoldStack.priority(older)) <= 0 ? newer : older)
+                .map(RecordedOp::tuple)
+                .orElse(base);
+    }
+
     /** One output's base value and holds, oldest first. */
     private final class Played {
         private final RecordedOp output;
         private final HoldStack holds = new HoldStack();
+        private final Map<RecordedOp, Long> endedUs = new HashMap<>();
         private @Nullable Tuple base;
 
         Played(RecordedOp output) {
@@ -85,6 +121,9 @@ final class CoveredProofs {
             for (RecordedOp op : writes) {
                 if (op.claim() != null) {
                     holds.claim(op, 0, 0);
+                    if (isTimed(op)) {
+                        endedUs.put(op, surelyEndedUs(commit, op));
+                    }
                     continue;
                 }
                 base = op.tuple();
@@ -95,18 +134,22 @@ final class CoveredProofs {
             return !writes.isEmpty();
         }
 
-        boolean isTimed() {
-            return holds.all().stream().anyMatch(hold -> hold.lastsUs() > 0);
+        /** A part tells when its device took a brief hold. Its shard must hear of that too, which a fault can put off. */
+        private long surelyEndedUs(Commit commit, RecordedOp op) {
+            long lastsUs = requireNonNull(op.claim()).lastsUs();
+            CommittedPart part = history.part(commit.attempt().txn(), op.bag());
+            if (op.isOwed() || part == null || !part.applied()) {
+                return Spans.FOREVER_US;
+            }
+            long heardUs =
+                    history.outages().preventing(List.of(part.device())).firstGapUs(part.appliedUs(), HEARD_WITHIN_US);
+            return heardUs + HEARD_WITHIN_US + lastsUs + history.slackUs();
         }
 
-        @Nullable
-        Tuple value() {
-            return holds.all().stream()
-                    .map(HoldStack.Hold::op)
-                    .reduce((older, newer) ->
-                            HoldStack.priority(newer).compareTo(HoldStack.priority(older)) <= 0 ? newer : older)
-                    .map(RecordedOp::tuple)
-                    .orElse(base);
+        /** Those that may still be in force. A long hold stays until the commit that ends it. */
+        List<RecordedOp> holdsAt(long atUs) {
+            holds.all().removeIf(hold -> hold.isBrief() && requireNonNull(endedUs.get(hold.op())) < atUs);
+            return holds.all().stream().map(HoldStack.Hold::op).toList();
         }
     }
 }
