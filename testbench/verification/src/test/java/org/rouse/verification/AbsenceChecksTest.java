@@ -1,11 +1,13 @@
 package org.rouse.verification;
 
 import static org.rouse.rules.Priority.NORMAL;
+import static org.rouse.rules.Priority.SAFETY;
 
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rouse.record.Attempt;
+import org.rouse.record.DeviceLine;
 import org.rouse.record.Outcome;
 import org.rouse.record.RecordLine;
 import org.rouse.record.RecordedOp;
@@ -63,6 +65,23 @@ class AbsenceChecksTest {
         }
 
         plant.judge(isLegal, Check.LEFT_OUT, words);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, false"})
+    void aBlankDeviceNeedsNoLockForASafetyPutOnlyWhileItIsOwedACommand(boolean isDelivered, boolean isLegal) {
+        Attempt origin = leftOut(5_000, ABLE);
+        story.line(DeviceLine.restore(Story.us(100), FAN, 1, List.of()));
+        if (isDelivered) {
+            plant.carriesOut(20_000, origin, RecordedOp.OWED, FAN);
+        }
+        story.line(DeviceLine.wipe(Story.us(30_000), FAN));
+        plant.client(40_000, SAFETY, "put a/fan ('v', 0)");
+        story.without(line -> line instanceof DeviceLine lock
+                && lock.event() == DeviceLine.Event.LOCK
+                && lock.atUs() > Story.us(30_000));
+
+        plant.judge(isLegal, Check.LOCKED_AT_DECISION, "had not locked");
     }
 
     private void health(int atMs, String state) {

@@ -183,16 +183,16 @@ public final class Votes {
         }
     }
 
-    /** A blank device can lock nothing. If it was left out before, its request to join is its vote for its catch-up, and for {@code safety} commands. */
+    /** A blank device can lock nothing. While it is owed what was left out, its request to join is its vote for its catch-up, and for {@code safety} commands. */
     private static boolean catchesUpByItsJoin(History history, CommittedPart part) {
         DeviceHistory device = part.device();
         long decidedUs = part.commit().decidedUs();
         int joins = DeviceHistory.countUpTo(device.restores(), decidedUs);
         int wipes = DeviceHistory.countUpTo(device.wipes(), decidedUs);
-        boolean isBlank = joins == 0
-                || (wipes > 0
-                        && device.wipes().get(wipes - 1).atUs()
-                                >= device.restores().get(joins - 1).atUs());
+        long wipedUs =
+                wipes == 0 ? Long.MIN_VALUE : device.wipes().get(wipes - 1).atUs();
+        boolean isBlank =
+                joins == 0 || wipedUs >= device.restores().get(joins - 1).atUs();
         return isBlank
                 && (part.commit().isDelivery()
                         || Owners.TIME_IS_UP.equals(part.commit().attempt().rule())
@@ -200,8 +200,26 @@ public final class Votes {
                 && part.ops().stream().allMatch(op -> op.writes() && device.role(op.tuple()) == Point.Role.ACTUATOR)
                 && history.commits().stream()
                         .filter(commit -> commit.begunUs() <= decidedUs)
-                        .flatMap(commit -> commit.attempt().ops().stream())
-                        .anyMatch(op -> op.isOwed() && op.bag().equals(device.name()));
+                        .anyMatch(commit -> commit.attempt().ops().stream()
+                                .anyMatch(op -> op.isOwed()
+                                        && op.bag().equals(device.name())
+                                        && !wasSettled(history, device, commit, op, wipedUs)));
+    }
+
+    /**
+     * Whether the device had applied the left-out op by then, or a newer one in its place. Only its own delivery settles a {@code safety}
+     * put: the same value does not replace it, and the holds that it has ended are still to be released after a reset.
+     */
+    private static boolean wasSettled(
+            History history, DeviceHistory device, Commit commit, RecordedOp owed, long byUs) {
+        boolean isSafetyPut =
+                owed.verb() == RecordedOp.Verb.PUT && new Sources(history).priority(commit) == Priority.SAFETY;
+        return device.parts().stream()
+                .filter(part -> part.commit().index() > commit.index() && part.applied() && part.appliedUs() < byUs)
+                .filter(part -> !isSafetyPut
+                        || (part.commit().isDelivery() && part.commit().origin().equals(commit.origin())))
+                .flatMap(part -> part.ops().stream())
+                .anyMatch(op -> op.writes() && ReplayedPlant.shareAPlace(op, owed));
     }
 
     private static boolean onlyReadsSensors(CommittedPart part) {
