@@ -65,6 +65,15 @@ They were weighed by reading the code, unless a result is given.
 - A blank radio device that is owed anything does not join while it is out of service, so its sensors are not heard either.
 - A command that would move an output elsewhere waits for as long as an interlock stops the catch-up.
 
+## Narrowed promises
+
+| 0.5.0 promised of a left-out command | Now | Why |
+|---|---|---|
+| "No hold keeps it back." | A left-out hold waits for the end of a newer one of its priority that passed it. | A newer hold may take over an output whose catch-up an interlock stops. A device puts each new hold on top, so the older would then win. |
+| It is delivered "after its earlier stages". | Not if two commits want opposite orders. One gives way, with the alarm `out-of-order`. | An output moves once, so no order serves both, and each would wait for ever. |
+| | Not if a higher command makes the move alone. | That command would otherwise wait for a lower commit's stages. |
+| | A blank device takes its own stages in one snapshot. | It can apply nothing before it joins. The snapshots of 0.5.0 could do so too, but the promise did not say it. |
+
 ## What is left
 
 - A radio device that kept its flash drives its stored value as it boots. No message can reach it sooner.
