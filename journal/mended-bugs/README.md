@@ -37,6 +37,7 @@
 - [A failover closed the alarm of a rule that waited to fire again](alarms-and-records/failover-closes-a-live-alarm.md)
 - [The status lacks some alarms after a change of leader](alarms-and-records/failover-hides-noticed-alarms.md)
 - [A probe that breaks in another building ends a rule's alarm](alarms-and-records/far-broken-probe-ends-an-alarm.md)
+- [The webhook posted a fire behind lesser alarms](alarms-and-records/fire-waits-behind-lesser-alarms.md)
 - [A coordinator would stop rather than delete routine history](alarms-and-records/full-disk-stops-for-history.md)
 - [A high alarm stayed active in the low limit's deadband](alarms-and-records/high-alarm-stays-in-the-low-deadband.md)
 - [A step of the clock hid decisions](alarms-and-records/history-clock-step.md)
@@ -79,7 +80,10 @@
 - [A ward got an all-clear when its gateway died](alarms-and-records/ward-gets-all-clear-when-its-gateway-dies.md)
 - [A webhook's alarms share the id null](alarms-and-records/webhook-alarms-share-a-null-id.md)
 - [A webhook took a rerouted alarm for cleared](alarms-and-records/webhook-clears-a-rerouted-live-alarm.md)
+- [A large `Retry-After` ended the webhook](alarms-and-records/webhook-dies-on-a-large-retry-after.md)
+- [The webhook ignored a `Retry-After` that was a date](alarms-and-records/webhook-ignores-a-retry-after-date.md)
 - [A receiver was left believing that an active alarm was shelved](alarms-and-records/webhook-left-believing-alarm-shelved.md)
+- [The webhook repeated for ever after a 204 with a body](alarms-and-records/webhook-repeats-for-ever-after-a-204.md)
 - [An outage erased a wired point's trend back to its last change](alarms-and-records/wired-trend-erased-back-to-last-change.md)
 
 ## Backups and recovery
@@ -267,6 +271,7 @@
 - [A device's power cut hid its last commands](holds-and-stages/power-cut-hides-commands.md)
 - [A start that waited for another building committed in a breach](holds-and-stages/promised-start-outruns-an-exempt-rule.md)
 - [A proof or a request waited among an overloaded leader's reports](holds-and-stages/proof-waits-among-reports.md)
+- [The `lab-purge` example ignored a sensor that was out of service](holds-and-stages/purge-example-ignores-out-of-service.md)
 - [A client's put left a pump running against a closed valve](holds-and-stages/put-under-exempt-hold-breaks-interlock.md)
 - [A queued event undid a `safety` put that committed with the firing before it](holds-and-stages/queued-match-ties-with-a-safety-put.md)
 - [A damper opened while its fan was held off](holds-and-stages/rd-passes-a-held-output.md)
@@ -346,6 +351,7 @@
 - [An `EventSource` would stop for good at a coordinator that was cut off](interfaces/event-source-gives-up.md)
 - [A coordinator that had been frozen carried out old orders](interfaces/frozen-coordinator-replays-admin-orders.md)
 - [A request that lay unread at a frozen coordinator undid a safety put](interfaces/frozen-node-renews-a-request.md)
+- [`holds --release` reported a release that was left out as done](interfaces/holds-release-succeeds-and-the-hold-stays.md)
 - [`rouse holds --release` took no reason](interfaces/holds-release-takes-no-why.md)
 - [A key in the query was changed in silence](interfaces/key-in-query-is-garbled.md)
 - [A key was refused under the next token](interfaces/key-is-refused-under-the-next-token.md)
@@ -380,6 +386,7 @@
 - [The MQTT bridge left devices `ok` while every coordinator was down](interfaces/mqtt-stays-ok-without-coordinators.md)
 - [The new console could not act at a coordinator of 0.4.0](interfaces/new-console-cannot-act-at-0-4-0.md)
 - [An old `auth_time` passes for a fresh sign-in](interfaces/old-sign-in-passes-for-fresh.md)
+- [The API's description lacked the lock state `left-out`](interfaces/openapi-lacks-the-lock-state-left-out.md)
 - [Parts of a URL were accepted and dropped (fixed)](interfaces/part-of-a-url-is-dropped.md)
 - [Commands took effect and exited with 2](interfaces/retried-admin-command-reported-failed.md)
 - [Right-to-left text reordered tuples in the console](interfaces/right-to-left-text-reorders-tuples.md)
@@ -710,6 +717,7 @@
 - [`init` failed on a long gateway name](security/init-fails-on-long-gateway-name.md)
 - [A minority that led a building denied a new token and building](security/minority-with-one-leader-denies-a-token-and-a-key.md)
 - [A new cluster on old credentials could repeat downlink nonces](security/nonces-repeat-after-a-new-founding.md)
+- [The reason for an order out of service was not masked](security/out-of-service-reason-is-not-masked.md)
 - [A person who was revoked at a site kept a session](security/person-revoked-at-a-site-keeps-a-session.md)
 - [A renewal did not end the old certificate](security/renew-without-folder-ends-nothing.md)
 - [A renewal dropped a coordinator's host names](security/renewal-drops-host-names.md)
@@ -719,6 +727,7 @@
 - [A revoked token still changed things](security/revoked-token-finishes-request.md)
 - [A revoked token's stream got later outcomes](security/revoked-token-still-gets-outcomes.md)
 - [A scoped reader saw names from outside the scope](security/scope-leaks-text.md)
+- [A proof needed `operator` on its sensor](security/scoped-proof-needs-operator-on-its-sensor.md)
 - [A waiting transaction committed after its session had ended](security/signed-out-session-still-commits.md)
 - [One device's keys could forge its cell's downlink](security/stolen-sensor-moves-its-cell.md)
 - [Connections that had not finished their TLS handshake were not counted](security/tls-handshakes-pass-the-limit.md)
@@ -756,6 +765,7 @@
 - [A narrower range dropped a left-out `safety` put](site-edits/narrower-range-drops-a-left-out-safety-put.md)
 - [A new device inherited a latch](site-edits/new-device-inherits-a-latch.md)
 - [A new device showed `ok` on a removed one's word](site-edits/new-device-inherits-a-removed-ones-health.md)
+- [Replacing a device that is out of service needs `--disarm`](site-edits/out-of-service-device-needs-disarm.md)
 - [A hold that waited after then was stranded](site-edits/owed-hold-escapes-plan.md)
 - [`rouse plan` failed on a large site](site-edits/plan-fails-on-a-large-site.md)
 - [`plan` judged rules on the clock by the old time zone](site-edits/plan-goes-by-the-old-time-zone.md)

@@ -11,24 +11,18 @@
 - [A search that is cut short says that nothing matches](cut-short-search-says-no-match.md)
 - [A dead drive still stands somewhere while it is out of service](dead-drive-still-stands-while-out-of-service.md)
 - [A failed `comfort` round shuts out `safety`](failed-comfort-round-shuts-out-safety.md)
-- [The webhook posted a fire behind lesser alarms](fire-waits-behind-lesser-alarms.md)
 - [A slot that lesser work has filled refuses a `safety` put](full-slot-refuses-a-safety-put.md)
 - [A gateway that fell behind never caught up](gateway-overload.md)
 - [Timed holds end 1.035 s apart after a session opens on a slow link](holds-end-apart-on-a-slow-link.md)
-- [`holds --release` reported a release that was left out as done](holds-release-succeeds-and-the-hold-stays.md)
 - [A pool of over 16 tokens starves a `when for`](large-pool-starves-a-when-for.md)
 - [A large site keeps few versions](large-site-keeps-few-versions.md)
 - [The `lead-lag` example starts a fan that is held off](lead-lag-example-starts-a-fan-that-is-held-off.md)
 - [Many dead dampers delay a rule that says `if able`](many-dead-dampers-delay-if-able.md)
 - [The time to raise a match's alarms grows by the square of its names](many-names-are-raised-slowly.md)
 - [A proof over MQTT is not marked `no_vote`](mqtt-proof-is-not-marked-no-vote.md)
-- [The API's description lacked the lock state `left-out`](openapi-lacks-the-lock-state-left-out.md)
 - [Buttons that are kept in order slow a deep overload](ordered-buttons-slow-a-deep-overload.md)
-- [Replacing a device that is out of service needs `--disarm`](out-of-service-device-needs-disarm.md)
-- [The reason for an order out of service was not masked](out-of-service-reason-is-not-masked.md)
 - [An attempt blamed the battery for its own failed rounds](peak-faults-hold-a-rule-back.md)
 - [`plan` omits a firing that `resets` frees](plan-omits-a-firing-that-resets-frees.md)
-- [The `lab-purge` example ignored a sensor that was out of service](purge-example-ignores-out-of-service.md)
 - [One refused write vetoes a safety stop of another output](refused-write-vetoes-a-safety-stop.md)
 - [On a busy machine a coordinator can take over 5 s to rejoin](rejoin-by-snapshots-is-slow.md)
 - [A repeated command loses the order of `then`](repeated-command-loses-the-order-of-then.md)
@@ -39,7 +33,6 @@
 - [A restless reading is never copied to a far building](restless-room-never-commits.md)
 - [Rough cells miss other time limits](rough-seeds.md)
 - [Rule tests see a false `no-backup` alarm](rule-tests-see-a-false-no-backup-alarm.md)
-- [A proof needed `operator` on its sensor](scoped-proof-needs-operator-on-its-sensor.md)
 - [Three seeds stopped failing with no known fix](seeds-that-moved.md)
 - [Deep sleepers stay locked, and overspend, after an outage](sleepers-after-an-outage.md)
 - [A lasting match in a rough cell is not served within 30 s](slow-recovery.md)
@@ -59,9 +52,6 @@
 - [A left-out value that Modbus equipment cannot take stays owed](unwritable-left-out-put-stays-owed.md)
 - [A waiting safety transaction could lose a tuple in another building](waiting-safety-loses-a-far-tuple.md)
 - [A watching rule stops after 256 tuples](watch-only-stops-after-256.md)
-- [A large `Retry-After` ended the webhook](webhook-dies-on-a-large-retry-after.md)
-- [The webhook ignored a `Retry-After` that was a date](webhook-ignores-a-retry-after-date.md)
-- [The webhook repeated for ever after a 204 with a body](webhook-repeats-for-ever-after-a-204.md)
 - [`why` calls a read of another building's held output met](why-calls-a-held-rd-met.md)
 - [A wide read was neither served nor refused](wide-read-never-commits.md)
 - [With no wake-up receivers, a match that lasted two wake periods went unserved](windows-are-missed-in-a-busy-cell.md)

@@ -6,9 +6,11 @@
 
 **Cause.** A gateway that starts goes on with a brief hold for what the roster says is left. The shard counts that on its steady clock, which stands still while all coordinators are down.
 
-**Fix.** An outage marks every brief hold (`Holding.crossed_outage`), and the roster lists those as in doubt. A gateway that starts ends them, as a radio device's boot does. One that kept running has timed them itself, and goes on. The date is not used, so a wrong clock changes nothing.
+**Fix.** An outage marks every brief hold (`Holding.crossed_outage`), and the roster lists those as in doubt. A gateway that starts ends such a hold if its equipment has lost the command, as a radio device's boot does. One that kept running has timed them itself, and goes on. The date is not used, so a wrong clock changes nothing.
 
-**Cost.** One stored field, from cluster version 7 on. A brief hold also ends early if the coordinators and the gateway restart at different times within it.
+**Cost.** One stored field, from cluster version 7 on. Equipment that kept its power keeps the hold for what the roster says is left, so the outage extends it.
+
+**A wrong first version** ended every hold in doubt. `soak --wired` 238 and 272 failed `only-committed`: the coordinator and the gateway had restarted, the drive had not, and its hold ended early.
 
 **Test.** `WiredBlackoutTest.aBriefHoldIsNotStartedAgainAfterEverythingHasLostPower`, which failed before.
 

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -70,6 +71,7 @@ final class Outputs {
     private final Set<Integer> unstored = new HashSet<>();
     private boolean outrunsTheDisk;
     private boolean hasLostCommands;
+    private IntConsumer onLoss = point -> {};
     private @Nullable List<KnownOutput> known;
 
     /** One line of a part. If it {@code replacesATimedHold}, that hold is not written on the way, since it may run out unseen. */
@@ -214,6 +216,11 @@ final class Outputs {
 
     Set<Integer> foreignRanks(int point) {
         return ownersAt(point).foreignRanks(equipment.point(point).readbackCheck());
+    }
+
+    /** The listener hears of each point whose command has to be written again, before that is done. */
+    void onLoss(IntConsumer listener) {
+        onLoss = listener;
     }
 
     /** After a start or a join. A tuple's id grows with its part and its line, which gives the order. */
@@ -746,6 +753,7 @@ final class Outputs {
 
     private void takeBack(List<Integer> points) {
         hasLostCommands |= !points.isEmpty();
+        points.forEach(onLoss::accept);
         points.forEach(doubts::dispel);
         points.forEach(point -> lost.noteRestart(point, wantedTuple(point)));
         points.forEach(point -> put(point, at(point).takeBack(equipment.point(point))));

@@ -152,14 +152,20 @@ final class WiredDevice {
                 outputs.adoptIfUnknown(true);
             }
         } else {
-            Map<Long, Integer> counted = new HashMap<>(member.getBriefHoldsLeftMsMap());
-            member.getBriefHoldsInDoubtList().forEach(counted::remove);
-            holdTimers.goOn(counted);
-            talk.holdsGoOn = !counted.isEmpty();
+            holdTimers.goOn(member.getBriefHoldsLeftMsMap());
+            talk.holdsGoOn = member.getBriefHoldsLeftMsCount() > 0;
+            List<Long> mayBeLongOver = member.getBriefHoldsInDoubtList();
+            outputs.onLoss(point -> endHolds(point, mayBeLongOver));
             commits.resume(Math.max(memory.floor(), member.getFloor()));
             sampler.start();
         }
         enrol(member);
+    }
+
+    private void endHolds(int point, List<Long> ids) {
+        memory.holds().all().stream()
+                .filter(hold -> hold.op().point() == point && ids.contains(hold.id()))
+                .forEach(hold -> holdTimers.endWithin(hold, 0));
     }
 
     /** A new session, in which the shard asks again for all that it still wants. */
