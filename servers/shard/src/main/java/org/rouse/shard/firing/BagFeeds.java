@@ -139,8 +139,9 @@ public final class BagFeeds {
             long bytes = context.plan().stores().contains(bag) ? shardBags.heapBytes(bag) : 0;
             boolean fits = bytes <= roomBytes;
             roomBytes -= fits ? bytes : 0;
-            feed.addChanges(
-                    (fits ? context.state().heard().whole(bag) : ShardBags.paged(bag)).setFollowsGap(followsGap));
+            BagChange.Builder whole = fits ? context.state().heard().whole(bag) : ShardBags.paged(bag);
+            feed.addChanges(whole.setFollowsGap(followsGap)
+                    .addAllEventDates(shardBags.eventDates().allIn(bag)));
         }
         List<String> withoutNews = follow.getBagsList().stream()
                 .filter(bag -> !shardBags.feed().hasNewsAfter(follow.getCursor(), bag))
@@ -300,6 +301,7 @@ public final class BagFeeds {
         RecentWrites.Order order = RecentWrites.Order.LAST;
         List<BagChange> unloggedDates = new ArrayList<>(0);
         for (BagChange.Builder change : feed.getChangesBuilderList()) {
+            dateWholeBag(feed.getBuilding(), change);
             EventDate date = eventDate(feed.getBuilding(), change);
             if (date != null && change.hasEventDate() && context.clusterVersion() >= EventDates.FIRST_VERSION) {
                 change.setEventDate(date);
@@ -329,6 +331,20 @@ public final class BagFeeds {
                 change -> dates.noteUnlogged(change.getBag(), change.getAdded(0).getId(), change.getEventDate()));
         context.agenda().matchNow();
         context.wakeups().signal(feed.getBuilding());
+    }
+
+    /** Puts its events' dates on this shard's steady clock. They order the events, but have no bound, so each may be early. */
+    private void dateWholeBag(String building, BagChange.Builder change) {
+        List<EventDate> dates = List.copyOf(change.getEventDatesList());
+        change.clearEventDates();
+        for (EventDate its : context.clusterVersion() >= EventDates.FIRST_VERSION ? dates : List.<EventDate>of()) {
+            Long ownUs = EventDates.isOfABackup(its)
+                    ? Long.valueOf(its.getLikelySteadyUs())
+                    : peers.toOwnUs(building, its.getLikelySteadyUs());
+            if (ownUs != null) {
+                change.addEventDatesBuilder().setId(its.getId()).setLikelySteadyUs(ownUs);
+            }
+        }
     }
 
     /** On this shard's steady clock. An owner before {@link EventDates#FIRST_VERSION} dates only samples, with a rounded doubt. */

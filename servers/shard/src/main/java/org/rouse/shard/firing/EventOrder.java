@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rouse.messages.proto.Decision;
+import org.rouse.messages.proto.DeviceSpec;
 import org.rouse.messages.proto.Reason;
 import org.rouse.platform.Loop;
 import org.rouse.rules.Contest;
@@ -20,6 +21,7 @@ import org.rouse.rules.matching.Effect;
 import org.rouse.rules.matching.Matcher;
 import org.rouse.shard.home.HomeTransaction;
 import org.rouse.shard.leading.LeaderContext;
+import org.rouse.shard.participant.WindowSearches;
 import org.rouse.shard.proto.Progress;
 import org.rouse.shard.state.EventDates;
 import org.rouse.shard.state.Lists;
@@ -299,15 +301,21 @@ final class EventOrder {
         return firing != null && firing.takes() != null;
     }
 
-    /** After a pause every button must join again, and the order of the joins is chance. */
+    /**
+     * After a pause every button must join again, and the order of the joins is chance. One with no wake-up receiver gets the windows after
+     * which it would count as silent.
+     */
     private boolean awaitsItsButtonsJoin() {
         OwedFiring owed = trigger.owed;
         return owed != null
-                && context.steadyUs() - owed.sinceUs < LongWaits.JOINS_US
-                && Lists.any(
-                        trigger.taken,
-                        bag -> context.plan().devices().containsKey(bag)
-                                && context.state().device(bag).mustJoin());
+                && Lists.any(trigger.taken, bag -> {
+                    DeviceSpec button = context.plan().devices().get(bag);
+                    return button != null
+                            && context.state().device(bag).mustJoin()
+                            && context.steadyUs() - owed.sinceUs
+                                    < LongWaits.JOINS_US
+                                            + (button.getOnDemand() ? 0 : WindowSearches.longestUs(button));
+                });
     }
 
     private Failure failureOf(HomeTransaction firing, Reason reason, String bag) {

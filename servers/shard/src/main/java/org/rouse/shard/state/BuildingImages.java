@@ -89,6 +89,7 @@ final class BuildingImages {
                     || (state.factVersion >= LastingEvents.CHECKED_VERSION
                             && LastingEvents.isOne(state, spec, entry))) {
                 device.addEntries(Protos.data(entry));
+                state.shardBags.eventDates().saveTo(device, name, entry.id(), steadyUs);
             }
         }
         return device;

@@ -1,10 +1,12 @@
 package org.rouse.shard.state;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.rouse.messages.proto.BuildingImage;
 import org.rouse.shard.proto.EventDate;
 import org.rouse.shard.proto.StateImage;
 import org.rouse.tuples.Age;
@@ -15,6 +17,9 @@ public final class EventDates {
 
     /** Before every date. */
     public static final long UNDATED_US = Long.MIN_VALUE;
+
+    /** Nobody knows how long a backup has lain, so it counts as made a century before the steady clock began. */
+    private static final long BACKED_UP_US = -100L * 365 * 24 * 3_600 * 1_000_000;
 
     private final Map<String, TreeMap<Long, Kept>> byBag = new HashMap<>();
 
@@ -36,6 +41,19 @@ public final class EventDates {
                         .mapToLong(kept -> kept.date.getLikelySteadyUs())
                         .max()
                         .orElseThrow();
+    }
+
+    /** For a whole copy of the bag, in another building. */
+    public List<EventDate> allIn(String bag) {
+        return byBag.getOrDefault(bag, new TreeMap<>()).entrySet().stream()
+                .map(kept ->
+                        kept.getValue().date.toBuilder().setId(kept.getKey()).build())
+                .toList();
+    }
+
+    /** Such a date counts from the backup, and so is the same on every building's clock. */
+    public static boolean isOfABackup(EventDate date) {
+        return date.getLikelySteadyUs() < BACKED_UP_US / 2;
     }
 
     /** For a leader whose log cannot hold the date yet. */
@@ -104,6 +122,22 @@ public final class EventDates {
 
     void readFrom(StateImage image) {
         image.getEventDatesList().forEach(date -> note(date.getBag(), date.getId(), date, true));
+    }
+
+    void saveTo(BuildingImage.Device.Builder backup, String bag, long id, long steadyUs) {
+        if (of(bag, id) != null) {
+            backup.addEventAgesBuilder().setId(id).setUs(steadyUs - likelyUs(bag, id));
+        }
+    }
+
+    /** A backup's events keep their order, and come before all that have been heard since. */
+    void restore(BuildingImage.Device backup, String bag, long id) {
+        for (BuildingImage.EventAge age : backup.getEventAgesList()) {
+            if (age.getId() == id) {
+                long likelyUs = BACKED_UP_US - age.getUs();
+                note(bag, id, EventDate.newBuilder().setLikelySteadyUs(likelyUs).build(), true);
+            }
+        }
     }
 
     private @Nullable EventDate of(String bag, long id) {

@@ -108,6 +108,8 @@ public final class FollowedBags {
         change.getRemovedList().forEach(id -> state.shardBags.remove(bag, id));
         if (!isUnfinished(bag)) {
             add(bag, change.getAddedList());
+            change.getEventDatesList()
+                    .forEach(date -> state.shardBags.eventDates().note(bag, date.getId(), date, true));
             if (change.hasEventDate()) {
                 change.getAddedList()
                         .forEach(event ->

@@ -278,6 +278,7 @@ final class RecoveryFacts {
             PointSpec.Role role = state.plan.role(name, Protos.tuple(entry.getTuple()));
             if (role != null && (role != PointSpec.Role.EVENT || takesEvents)) {
                 state.shardBags.add(name, Protos.entry(entry));
+                state.shardBags.eventDates().restore(image, name, entry.getId());
             }
         }
     }
