@@ -97,7 +97,7 @@ final class PartIndex {
         return parts == null ? List.of() : List.copyOf(parts.withoutOps);
     }
 
-    /** Bag by bag, without those that are {@link LeftOut}. */
+    /** By the names of their bags, so that a snapshot gives the same order, and without those that are {@link LeftOut}. */
     List<Slot> of(TxnId txn) {
         return byTxn.getOrDefault(txn, List.of());
     }
@@ -136,10 +136,10 @@ final class PartIndex {
         }
         List<Slot> slots = byTxn.computeIfAbsent(part.getStage().getTxn(), any -> new ArrayList<>(2));
         int place = slots.size();
-        while (place > 0 && !slots.get(place - 1).part.getBag().equals(part.getBag())) {
+        while (place > 0 && slots.get(place - 1).part.getBag().compareTo(part.getBag()) > 0) {
             place--;
         }
-        slots.add(place == 0 ? slots.size() : place, slot);
+        slots.add(place, slot);
     }
 
     /** The part must keep its stage and its bag. */
