@@ -270,6 +270,7 @@
 - [A power cut just after acting restarted a long hold](holds-and-stages/power-cut-after-acting-restarts-a-long-hold.md)
 - [A device's power cut hid its last commands](holds-and-stages/power-cut-hides-commands.md)
 - [A start that waited for another building committed in a breach](holds-and-stages/promised-start-outruns-an-exempt-rule.md)
+- [A proof outlived its own timed hold](holds-and-stages/proof-outlives-its-own-timed-hold.md)
 - [A proof or a request waited among an overloaded leader's reports](holds-and-stages/proof-waits-among-reports.md)
 - [The `lab-purge` example ignored a sensor that was out of service](holds-and-stages/purge-example-ignores-out-of-service.md)
 - [A client's put left a pump running against a closed valve](holds-and-stages/put-under-exempt-hold-breaks-interlock.md)
@@ -525,6 +526,7 @@
 - [One late match was recorded as missed twice](matches-and-time/one-late-match-is-missed-twice.md)
 - [One line's reading met another line that had found nothing](matches-and-time/one-line-stands-in-for-another.md)
 - [A sensor that was out of service hid the next leak](matches-and-time/out-of-service-sensor-hides-the-next-leak.md)
+- [Taking a detector out of service met a `none`](matches-and-time/out-of-service-sensor-satisfies-a-none.md)
 - [An outage shortened a `when for` on an aggregate](matches-and-time/outage-shortens-an-aggregates-when-for.md)
 - [After an outage, an older safety put in another building ends a waiting match](matches-and-time/outage-supersedes-a-newer-match.md)
 - [A sensor's overflow in a pause made a false miss](matches-and-time/overflow-in-a-pause-makes-a-miss.md)
@@ -550,6 +552,7 @@
 - [A pump that had restarted was started against its closed valve](matches-and-time/restarted-pump-runs-against-its-valve.md)
 - [A restless sensor loses readings](matches-and-time/restless-sensor-loses-readings.md)
 - [A resume served a start after its stop](matches-and-time/resume-serves-a-start-after-its-stop.md)
+- [A return to service fired a rule with `none` again](matches-and-time/return-to-service-refires-a-none-rule.md)
 - [Rules that take two events each waited for each other for ever](matches-and-time/rivals-wait-in-a-circle.md)
 - [A match that a silence hid was missed with no record or alarm](matches-and-time/rooms-silent-miss.md)
 - [Six seeds had a wrong record, or seemed to](matches-and-time/rooms-wrong-record.md)
@@ -576,6 +579,7 @@
 - [Stopping a pump that waited for its interlock started plant](matches-and-time/stop-of-a-waiting-pump-starts-plant.md)
 - [A stop waited for a start whose lamp was dead](matches-and-time/stop-waits-for-a-start.md)
 - [A stop waited for a dead sleeper that only another button's rule needed](matches-and-time/stop-waits-for-another-buttons-dead-sleeper.md)
+- [A stuck detector hid one that returned to service in alarm](matches-and-time/stuck-sensor-hides-one-that-returns.md)
 - [A superseded event let a rule take another from before a `safety` put](matches-and-time/superseded-event-frees-an-older-one.md)
 - [Superseded events that never expire fill their device](matches-and-time/superseded-events-fill-their-device.md)
 - [A rule's first firing is marked as a possible repeat](matches-and-time/superseded-match-passes-for-a-firing.md)

@@ -31,6 +31,7 @@
 - [`replay` lets commands pass a new latch](replay-lets-commands-pass-a-new-latch.md)
 - [The advised reset never works past 32 latches](reset-advice-never-works-past-32.md)
 - [A restless reading is never copied to a far building](restless-room-never-commits.md)
+- [Calls that are made as a building resumes are lost](resume-drops-calls-made-as-it-resumes.md)
 - [Rough cells miss other time limits](rough-seeds.md)
 - [Rule tests see a false `no-backup` alarm](rule-tests-see-a-false-no-backup-alarm.md)
 - [Three seeds stopped failing with no known fix](seeds-that-moved.md)
@@ -42,6 +43,7 @@
 - [A far detector spends too much in a storm of alarms (open)](storm-drains-a-far-detector.md)
 - [The stream of many buildings cannot resume](stream-of-many-buildings-cannot-resume.md)
 - [Swapped names swap the gaps of their trends](swapped-names-swap-trend-gaps.md)
+- [A call point that is tested while out of service fires at its return](tested-call-point-fires-on-its-return.md)
 - [A rule with `then` falls behind its events](then-falls-behind.md)
 - [Doors that count in two buildings jammed (partly open)](two-counter-jam.md)
 - [Two buttons whose rules have different homes can be reordered](two-homes-reorder-two-buttons.md)

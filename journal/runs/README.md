@@ -22,6 +22,7 @@
 - [Runs on separate machines before 0.4.0](earlier-deployments.md)
 - [The figures of 0.5.0](figures-of-0.5.0.md)
 - [Measuring the finished whole](final-runs.md)
+- [The first mends after 0.5.0: losses, owed commands and events](first-mends-after-0.5.0.md)
 - [A health system on separate machines](health-system-at-scale.md)
 - [The health system, two builds in turns](health-system-in-turns.md)
 - [The health system with held stages](health-system-with-held-stages.md)

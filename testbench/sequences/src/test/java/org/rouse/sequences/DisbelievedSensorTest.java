@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rouse.knownbugs.KnownBug;
 
 /** A sensor that is faulty, overridden or out of service does not count by its last reading. The rules run in building a. */
 class DisbelievedSensorTest {
@@ -185,6 +186,15 @@ class DisbelievedSensorTest {
         play(
                 "when; rd %s/spare ('v', true); do; put a/valve ('v', 0)".formatted(building),
                 "given %s/spare ('v', true) | expect firing of r".formatted(building));
+    }
+
+    @Test
+    @KnownBug(name = "tested-call-point-fires-on-its-return", failsWith = "expect no firing of r")
+    void aButtonThatIsTestedWhileOutOfServiceSetsNothingOff() throws IOException {
+        play(
+                "priority safety; when; get a/panel ('v', _); do; put a/valve ('v', 0)",
+                "given a/panel is out-of-service | wait 5s | given a/panel ('v', true) | wait 10s",
+                "given a/panel is in-service | expect no firing of r for 1m");
     }
 
     private void play(String rule, String... steps) throws IOException {
