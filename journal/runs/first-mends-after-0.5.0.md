@@ -9,6 +9,7 @@ bugs that those had caused. The mends of those last finds have had no trial of t
 |---|---|
 | `safety` behind other work | A refused write, a full slot, waiting events, a failed `comfort` round and many dead dampers can each still hold it back. The reserve is not yet written once for every cap. |
 | A cluster of one coordinator | It has no witness against an old disk. |
+| A resume | It can lose a lasting event that occurs as it happens, with the alarm `overflow`. |
 | Two buttons | Order holds within one home. A start that must meet a sleeper can act after another button's stop. |
 | Edits | Two can still move plant: a clamp beside a waiting proof, and a unit that is moved in two edits. |
 | Room, the edges and the examples | Each has an expected failure. Most have had no fix tried. |
@@ -50,4 +51,4 @@ collapsed under repeats, and an index had another order after a snapshot. Each f
 One reading, by somebody who had written none of them, covered the 75 changed files that lose a line or change a check. It found two checkers looser than their
 fixes needed, those of proofs and of a blank device's vote, and both were tightened. It found two promises that were narrower or wider than the product, and
 [both were recorded](../decisions/holds-and-stages/an-output-has-one-future.md). Most of the real clusters in CI now run without the optimising compiler and the
-warm-up, which it noted, and which stands. Tests that changed after that reading have had none: `ShardBenchTest`, `ShortOfTimeTest`, `OpenSeedsTest` and `LateReportTest`.
+warm-up, which it noted, and which stands. Tests that changed after that reading have had none: the checker of proofs, which now accepts the end of a timed hold, `ReturnOrderTest`, `ShardBenchTest`, `ShortOfTimeTest`, `OpenSeedsTest` and `LateReportTest`.
