@@ -30,7 +30,7 @@ It no longer doubts a device whose vote was late in a round that is too wide for
 
 ## Rough seeds that fail on it
 
-All three have the worst links. In each, a round runs to its deadline of 5 s, and later ones are turned away or held back. `WideRulesTest` expects them to fail.
+All three have the worst links. In each, a round runs to its deadline of 5 s, and later ones are turned away or held back. `WideRulesTest` expects them to fail. Seed 3006 [now fails another limit too](rough-seeds.md), so 3934, with 55 sensors on the same radio, stands in for it there.
 
 | seed | the rule needs, in one cell | radio |
 |---|---|---|

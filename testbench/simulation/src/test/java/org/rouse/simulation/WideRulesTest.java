@@ -68,9 +68,9 @@ class WideRulesTest {
                 .anyMatch(attempt -> "all".equals(attempt.rule()) && attempt.committed());
     }
 
-    /** A cell of these has 48 sensors that cannot all hear each other, or 82 with slow calls. */
+    /** A cell of these has 55 sensors that cannot all hear each other, or 82 with slow calls. */
     @ParameterizedTest
-    @ValueSource(longs = {3006, 9800107})
+    @ValueSource(longs = {3934, 9800107})
     @KnownBug(name = "wide-read-never-commits", failsWith = "the firings that came late or never")
     void aRoughTrialWhoseRuleNeedsManyFarDevicesOfOneCellIsServed(long seed) {
         List<String> failures = Soak.runRough(seed, null).failures();
