@@ -20,8 +20,8 @@
 | Over 100 far dampers whose frames collide | 2 | 72500209, 72500321 |
 | A far cell with hidden pairs after an outage | 2 | 72500022 passed before. 72500030 had a lock of 31.2 s, and [is mended](../mended-bugs/matches-and-time/repeat-in-two-frames-keeps-a-lock.md). |
 
-**Seed 3006 moved here.** It is a read of 48 far sensors in each of two cells, with hidden pairs. In 0.5.0 three rounds that ran out of time named one sensor within 27 s, and a fourth named another.
-With the timing after 0.5.0, three name it over 45 s, and `no-bag-blocked` allows 30 s. The same site and radio were played with the seeds 3001 to 3021:
+**Seed 3006 moved here.** It is a read of 48 far sensors in each of two cells, with hidden pairs. In 0.5.0 three rounds that ran out of time named one sensor within 27 s, with a commit between them, and a fourth named another.
+With the timing after 0.5.0, three in a row name it over 45 s, and `no-bag-blocked` allows 30 s. The same site and radio were played with the seeds 3001 to 3021:
 
 | | 0.5.0 | after it |
 |---|---|---|
