@@ -18,14 +18,14 @@ final class Buttons {
     private static final String COUNTS = "; get b/count ('n', ?c); put b/count ('n', ?c + 1)";
 
     private final Dice dice;
-    private final Script script;
+    private final OwedScript script;
     private final String stopper;
     private final String exhaust;
 
-    private Buttons(Dice dice, Script script) {
+    private Buttons(Dice dice, OwedScript script) {
         this.dice = dice;
         this.script = script;
-        int expiresS = dice.pick(List.of(4, 40, Script.NEVER));
+        int expiresS = dice.pick(List.of(4, 40, OwedScript.NEVER));
         stopper = dice.pick(List.of("a/switch", "a/button"));
         for (String device : List.of("a/switch", "a/button", "a/pump", "a/lamp", "a/lift", "a/key", "a/fan")) {
             script.device(device, "a/gw", false);
@@ -41,7 +41,7 @@ final class Buttons {
         exhaust = dice.pick(List.of("", "", "a/fan", "b/fan"));
     }
 
-    static void draw(Dice dice, Script script) {
+    static void draw(Dice dice, OwedScript script) {
         Buttons buttons = new Buttons(dice, script);
         buttons.rules();
         script.show(500, "a/key", "v", 1);
@@ -81,14 +81,14 @@ final class Buttons {
                 script.fault(
                         onMs - beforeMs - 50, PAUSE, new Fault.Gateway("a/gw-2"), dice.between(beforeMs + 100, 950));
             }
-            script.show(onMs - beforeMs, "a/panel", "call", dice.between(1, Script.HIGHEST));
+            script.show(onMs - beforeMs, "a/panel", "call", dice.between(1, OwedScript.HIGHEST));
         }
         if (!exhaust.isEmpty() && dice.chance(0.5)) {
             script.ask(fromMs - 1_000, Priority.MANUAL, "hold " + exhaust + " ('v', 5)")
                     .ask(fromMs + dice.between(3_000, forMs), Priority.MANUAL, "release " + exhaust + " ('v')");
         }
         for (int atMs = fromMs + 300; atMs < fromMs + forMs; atMs += dice.pick(List.of(40, 400, 1_200, 1_200, 2_500))) {
-            int value = dice.between(1, Script.HIGHEST);
+            int value = dice.between(1, OwedScript.HIGHEST);
             switch (dice.between(0, 2)) {
                 case 0 -> script.show(atMs, "a/switch", "start", value);
                 case 1 -> script.show(atMs, stopper, "stop", value);

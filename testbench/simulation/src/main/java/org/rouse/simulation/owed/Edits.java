@@ -8,9 +8,9 @@ import org.rouse.scenario.generation.Dice;
 final class Edits {
     private Edits() {}
 
-    static void draw(Dice dice, Script script) {
-        Commands commands = new Commands(dice.split(), script, 1);
-        Commands.Output output = commands.output();
+    static void draw(Dice dice, OwedScript script) {
+        DrawnCommands commands = new DrawnCommands(dice.split(), script, 1);
+        DrawnCommands.Output output = commands.output();
         for (int count = dice.between(0, 3); count > 0; count--) {
             script.ask(dice.between(1_000, 3_000), commands.priority(), commands.command(output));
         }

@@ -11,7 +11,7 @@ final class Floods {
 
     private Floods() {}
 
-    static void draw(Dice dice, Script script) {
+    static void draw(Dice dice, OwedScript script) {
         script.device("a/damper", "a/gw", false)
                 .point("a/damper", "v", "actuator")
                 .point("a/damper", "w", "actuator")

@@ -16,9 +16,9 @@ import org.rouse.verification.checks.Violation;
 public final class OwedTrial {
     private OwedTrial() {}
 
-    static Script of(long seed) {
+    static OwedScript of(long seed) {
         Dice dice = new Dice(seed);
-        Script script = new Script(seed);
+        OwedScript script = new OwedScript(seed);
         switch (Math.floorMod(seed, 20)) {
             case 5, 6, 15, 16 -> Waits.draw(dice, script);
             case 7, 8, 17, 18 -> Buttons.draw(dice, script);
@@ -34,7 +34,7 @@ public final class OwedTrial {
         return Soak.caught(seed, () -> run(seed, of(seed), out));
     }
 
-    static Soak.Verdict run(long seed, Script script, @Nullable Path out) {
+    static Soak.Verdict run(long seed, OwedScript script, @Nullable Path out) {
         RunRecord record = script.play();
         if (out != null) {
             ScenarioFolder.write(script.scenario(), ScenarioFolder.inRecord(out));

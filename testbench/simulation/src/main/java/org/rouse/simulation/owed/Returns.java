@@ -18,16 +18,16 @@ final class Returns {
     private static final List<Integer> AFTER_RETURN_MS = List.of(1, 10, 30, 80, 200, 500, 1_200, 3_000);
 
     private final Dice dice;
-    private final Script script;
-    private final Commands commands;
+    private final OwedScript script;
+    private final DrawnCommands commands;
 
-    private Returns(Dice dice, Script script) {
+    private Returns(Dice dice, OwedScript script) {
         this.dice = dice;
         this.script = script;
-        commands = new Commands(dice.split(), script, dice.pick(List.of(0.85, 1.0)));
+        commands = new DrawnCommands(dice.split(), script, dice.pick(List.of(0.85, 1.0)));
     }
 
-    static void draw(Dice dice, Script script) {
+    static void draw(Dice dice, OwedScript script) {
         Returns returns = new Returns(dice, script);
         int atMs = 1_000;
         for (int count = dice.between(1, 2); count > 0; count--) {
@@ -42,13 +42,13 @@ final class Returns {
         traffic(fromMs, leavesMs, dice.between(0, 4));
         List<String> devices = dice.pick(
                 commands.outputs.stream()
-                        .map(Commands.Output::device)
+                        .map(DrawnCommands.Output::device)
                         .distinct()
                         .toList(),
                 dice.between(1, 3));
         if (dice.chance(0.35)) {
             Fault.Action action = dice.pick(List.of(KILL, KILL, JAM, PAUSE));
-            dice.pick(Script.GATEWAYS, dice.between(2, 3))
+            dice.pick(OwedScript.GATEWAYS, dice.between(2, 3))
                     .forEach(gateway ->
                             script.fault(leavesMs, action, new Fault.Gateway(gateway), returnsMs - leavesMs));
             traffic(leavesMs + 20_000, returnsMs, dice.between(2, 7));

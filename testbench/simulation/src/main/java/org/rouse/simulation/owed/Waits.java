@@ -5,7 +5,7 @@ import java.util.function.BiConsumer;
 import org.rouse.rules.Priority;
 import org.rouse.scenario.Fault;
 import org.rouse.scenario.generation.Dice;
-import org.rouse.simulation.owed.Commands.Output;
+import org.rouse.simulation.owed.DrawnCommands.Output;
 
 /** Draws stages that wait for a proof or a slow device, and aims holds, equal puts, {@code safety} puts and orders at their outputs. */
 final class Waits {
@@ -15,20 +15,20 @@ final class Waits {
     private static final String PROOF = "; then when rd " + SENSOR + " ('v', %d) within 50s; ";
 
     private final Dice dice;
-    private final Script script;
-    private final Commands commands;
+    private final OwedScript script;
+    private final DrawnCommands commands;
     private final List<Output> outputs;
 
-    private Waits(Dice dice, Script script) {
+    private Waits(Dice dice, OwedScript script) {
         this.dice = dice;
         this.script = script;
-        commands = new Commands(dice.split(), script, dice.pick(List.of(0.0, 0.5, 1.0)));
+        commands = new DrawnCommands(dice.split(), script, dice.pick(List.of(0.0, 0.5, 1.0)));
         outputs = List.of(new Output("a/ahu", "v"), new Output("a/valve", "v"), new Output("a/ahu", "w"));
         script.device(SENSOR, "a/gw", false).point(SENSOR, "v", "sensor");
         script.device(GATE, "a/gw", true).point(GATE, "v", "actuator");
     }
 
-    static void draw(Dice dice, Script script) {
+    static void draw(Dice dice, OwedScript script) {
         new Waits(dice, script).draw();
     }
 

@@ -63,7 +63,7 @@ class OwedFindsTest {
     }
 
     /** Its key is turned at 10.1 s, and its button pressed at 11.2 s. Neither is heard before 13 s. */
-    private static Script panelThatIsHeardLate(String guard) {
+    private static OwedScript panelThatIsHeardLate(String guard) {
         return plant("a/lift", "a/fan")
                 .device("a/smoke", "a/gw", false)
                 .point("a/smoke", "v", "sensor")
@@ -77,15 +77,15 @@ class OwedFindsTest {
                 .show(11_200, "a/panel", "call", 2);
     }
 
-    private static Script plant(String... devices) {
-        Script script = new Script(1);
+    private static OwedScript plant(String... devices) {
+        OwedScript script = new OwedScript(1);
         List.of(devices).forEach(name -> script.device(name, name.charAt(0) + "/gw", false)
                 .point(name, "v", "actuator")
                 .point(name, "w", "actuator"));
         return script;
     }
 
-    private static void keepsEveryPromise(Script script) {
+    private static void keepsEveryPromise(OwedScript script) {
         assertThat(OwedTrial.run(1, script, null).failures()).isEmpty();
     }
 }

@@ -34,8 +34,8 @@ final class Asked {
         return rule != null ? rule.priority() : request != null ? request.priority() : Priority.NORMAL;
     }
 
-    static Output outputOf(Line.Put line) {
-        return Output.of(line.bag(), new Tuple(List.of(line.fields().get(0).evaluate(Map.of()))));
+    static PlantOutput outputOf(Line.Put line) {
+        return PlantOutput.of(line.bag(), new Tuple(List.of(line.fields().get(0).evaluate(Map.of()))));
     }
 
     @Nullable

@@ -15,8 +15,8 @@ record Command(Commit commit, RecordedOp op, Priority priority, Tuple value) {
         return commit.origin();
     }
 
-    Output output() {
-        return Output.of(op);
+    PlantOutput output() {
+        return PlantOutput.of(op);
     }
 
     boolean isPut() {

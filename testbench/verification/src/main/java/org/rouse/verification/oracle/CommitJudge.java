@@ -48,7 +48,8 @@ final class CommitJudge {
                 continue;
             }
             Pattern pattern = history.pattern(read);
-            Output output = read.tuple() != null ? Output.of(read) : new Output(read.bag(), firstWord(pattern));
+            PlantOutput output =
+                    read.tuple() != null ? PlantOutput.of(read) : new PlantOutput(read.bag(), firstWord(pattern));
             if (model.outputs().contains(output)) {
                 Standing standing = model.before(output, commit);
                 boolean isUnderHolds =
@@ -100,7 +101,7 @@ final class CommitJudge {
                 || command.origin().attempt().ops().stream()
                         .anyMatch(op -> op.writes()
                                 && op.verb() != RecordedOp.Verb.GET
-                                && !Output.of(op).equals(command.output()));
+                                && !PlantOutput.of(op).equals(command.output()));
     }
 
     private void judgeLatches(Command command) {

@@ -28,9 +28,9 @@ import org.rouse.verification.history.Times;
  */
 final class Model {
     private final Asked asked;
-    private final Map<Output, List<Standing>> standings = new LinkedHashMap<>();
+    private final Map<PlantOutput, List<Standing>> standings = new LinkedHashMap<>();
     private final Map<Commit, List<Command>> commands = new HashMap<>();
-    private final Map<Output, Map<Long, Long>> lapsesUs = new HashMap<>();
+    private final Map<PlantOutput, Map<Long, Long>> lapsesUs = new HashMap<>();
 
     Model(History history, Asked asked, List<Narrowing> edits) {
         this.asked = asked;
@@ -47,7 +47,7 @@ final class Model {
         left.forEach(edit -> feed(edit, history.commits().size() - 1));
     }
 
-    Set<Output> outputs() {
+    Set<PlantOutput> outputs() {
         return standings.keySet();
     }
 
@@ -65,27 +65,27 @@ final class Model {
         return above;
     }
 
-    Standing before(Output output, Commit commit) {
+    Standing before(PlantOutput output, Commit commit) {
         return from(output, commit.index() - 1).get(0);
     }
 
-    Standing after(Output output, Commit commit) {
+    Standing after(PlantOutput output, Commit commit) {
         return from(output, commit.index()).get(0);
     }
 
-    Standing last(Output output) {
+    Standing last(PlantOutput output) {
         return from(output, Integer.MAX_VALUE).get(0);
     }
 
     /** The standings that the commits from the first up to, and not with, the second have led to. */
-    List<Standing> between(Output output, Commit first, Commit second) {
+    List<Standing> between(PlantOutput output, Commit first, Commit second) {
         List<Standing> all = all(output);
         int from = Times.countUpTo(all, Standing::index, first.index() - 1);
         return all.subList(from, Math.max(from, Times.countUpTo(all, Standing::index, second.index() - 1)));
     }
 
     /** Those that the commit led to, or else the one that it found, and all that followed up to a time. */
-    List<Standing> since(Output output, Commit commit, long untilUs) {
+    List<Standing> since(PlantOutput output, Commit commit, long untilUs) {
         List<Standing> all = all(output);
         int from = Math.min(
                 Times.countUpTo(all, Standing::index, commit.index() - 1),
@@ -93,18 +93,18 @@ final class Model {
         return all.subList(from, Math.max(from + 1, Times.countUpTo(all, Standing::sinceUs, untilUs)));
     }
 
-    List<Standing> during(Output output, long fromUs, long toUs) {
+    List<Standing> during(PlantOutput output, long fromUs, long toUs) {
         List<Standing> all = all(output);
         return all.subList(
                 Times.countUpTo(all, Standing::sinceUs, fromUs) - 1, Times.countUpTo(all, Standing::sinceUs, toUs));
     }
 
-    private List<Standing> from(Output output, int index) {
+    private List<Standing> from(PlantOutput output, int index) {
         List<Standing> all = all(output);
         return all.subList(Times.countUpTo(all, Standing::index, index) - 1, all.size());
     }
 
-    private List<Standing> all(Output output) {
+    private List<Standing> all(PlantOutput output) {
         return requireNonNull(standings.get(output));
     }
 
@@ -113,25 +113,26 @@ final class Model {
             if (point.role() == Point.Role.ACTUATOR && !point.momentary()) {
                 Tuple initial = point.initial() == null ? null : Tuple.point(point.name(), point.initial());
                 standings.put(
-                        new Output(device.name(), point.name()), new ArrayList<>(List.of(Standing.initially(initial))));
+                        new PlantOutput(device.name(), point.name()),
+                        new ArrayList<>(List.of(Standing.initially(initial))));
             }
         }
         for (DeviceLine line : device.lines()) {
             if (line.event() == DeviceLine.Event.LAPSE || line.event() == DeviceLine.Event.DROP) {
-                lapsesUs.computeIfAbsent(Output.of(device.name(), line.tuple()), any -> new HashMap<>())
+                lapsesUs.computeIfAbsent(PlantOutput.of(device.name(), line.tuple()), any -> new HashMap<>())
                         .put(line.id(), line.atUs());
             }
         }
     }
 
     private void feed(Narrowing edit, int lastIndex) {
-        Output output = new Output(edit.device(), edit.point());
+        PlantOutput output = new PlantOutput(edit.device(), edit.point());
         all(output).add(last(output).after(edit, lastIndex));
     }
 
     private void feed(Commit commit) {
         for (RecordedOp op : commit.attempt().ops()) {
-            List<Standing> all = standings.get(Output.of(op));
+            List<Standing> all = standings.get(PlantOutput.of(op));
             if (all != null && op.writes() && !op.preempts() && (op.stage() == 0 || op.isOwed())) {
                 Priority priority = op.claim() == null
                         ? asked.priority(commit)

@@ -30,7 +30,7 @@ final class MoveJudge {
     }
 
     void judge() {
-        for (Output output : model.outputs()) {
+        for (PlantOutput output : model.outputs()) {
             plant.moves(output).forEach(this::judge);
             judgeEnd(output);
         }
@@ -66,7 +66,7 @@ final class MoveJudge {
                                 && older.value().equals(move.value()));
     }
 
-    private void judgeEnd(Output output) {
+    private void judgeEnd(PlantOutput output) {
         long calmUs = history.endUs() - AGREES_WITHIN_US;
         Standing last = model.last(output);
         Tuple position = plant.position(output, history.endUs());

@@ -28,7 +28,7 @@ final class OrderJudge {
     private final Model model;
     private final Plant plant;
     private final Breaches breaches;
-    private final Map<Output, List<Command>> leftOut = new HashMap<>();
+    private final Map<PlantOutput, List<Command>> leftOut = new HashMap<>();
 
     OrderJudge(History history, Model model, Plant plant, Breaches breaches) {
         this.model = model;
@@ -42,7 +42,7 @@ final class OrderJudge {
     }
 
     void judge() {
-        for (Output output : model.outputs()) {
+        for (PlantOutput output : model.outputs()) {
             for (Move move : plant.moves(output)) {
                 Command late = lateCommandOf(move);
                 if (late != null && !wasDueAnyway(move, late)) {
@@ -122,9 +122,9 @@ final class OrderJudge {
     }
 
     /** Whether the output waits in its turn for the late command's, through commits that are no lower, and then no older. */
-    private boolean leadsBackTo(Command late, Output first, long atUs) {
-        Set<Output> seen = new HashSet<>(Set.of(first));
-        Deque<Output> open = new ArrayDeque<>(seen);
+    private boolean leadsBackTo(Command late, PlantOutput first, long atUs) {
+        Set<PlantOutput> seen = new HashSet<>(Set.of(first));
+        Deque<PlantOutput> open = new ArrayDeque<>(seen);
         while (!open.isEmpty()) {
             for (Command waiting : leftOut.getOrDefault(open.remove(), List.of())) {
                 if (waiting.commit().decidedUs() <= atUs && !givesWay(waiting, late) && isBehind(waiting, atUs)) {

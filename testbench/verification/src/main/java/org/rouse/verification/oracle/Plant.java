@@ -24,7 +24,8 @@ final class Plant {
      *
      * @param part the commit whose part made it. With neither that nor a snapshot the device moved by itself, as it booted or a hold lapsed
      */
-    record Move(Output output, DeviceLine line, @Nullable Commit part, boolean isBySnapshot) {
+    record Move(
+            PlantOutput output, DeviceLine line, @Nullable Commit part, boolean isBySnapshot) {
         long atUs() {
             return line.atUs();
         }
@@ -35,8 +36,8 @@ final class Plant {
     }
 
     private final History history;
-    private final Map<Output, List<Move>> moves = new HashMap<>();
-    private final Map<Output, @Nullable Tuple> initial = new HashMap<>();
+    private final Map<PlantOutput, List<Move>> moves = new HashMap<>();
+    private final Map<PlantOutput, @Nullable Tuple> initial = new HashMap<>();
     private final Map<String, Spans> away = new HashMap<>();
 
     Plant(History history) {
@@ -46,24 +47,24 @@ final class Plant {
         history.devices().forEach(device -> add(device, commits));
     }
 
-    List<Move> moves(Output output) {
+    List<Move> moves(PlantOutput output) {
         return moves.getOrDefault(output, List.of());
     }
 
     @Nullable
-    Tuple position(Output output, long atUs) {
+    Tuple position(PlantOutput output, long atUs) {
         int count = Times.countUpTo(moves(output), Move::atUs, atUs);
         return count == 0 ? initial.get(output) : moves(output).get(count - 1).value();
     }
 
     /** Whether the output stood at a value of the standing at some moment from its start up to a time. */
-    boolean hasShown(Output output, Standing standing, long untilUs) {
+    boolean hasShown(PlantOutput output, Standing standing, long untilUs) {
         return standing.mayShow(position(output, standing.sinceUs()))
                 || Times.between(moves(output), Move::atUs, standing.sinceUs(), untilUs).stream()
                         .anyMatch(move -> standing.mayShow(move.value()));
     }
 
-    DeviceHistory device(Output output) {
+    DeviceHistory device(PlantOutput output) {
         return requireNonNull(history.device(output.device()));
     }
 
@@ -87,7 +88,7 @@ final class Plant {
     private void add(DeviceHistory device, Map<String, Commit> commits) {
         for (Point point : device.spec().points()) {
             if (point.initial() != null) {
-                initial.put(new Output(device.name(), point.name()), Tuple.point(point.name(), point.initial()));
+                initial.put(new PlantOutput(device.name(), point.name()), Tuple.point(point.name(), point.initial()));
             }
         }
         boolean isRestoring = false;
@@ -96,7 +97,7 @@ final class Plant {
                 isRestoring = line.event() == DeviceLine.Event.RESTORE;
                 continue;
             }
-            Output output = Output.of(device.name(), line.tuple());
+            PlantOutput output = PlantOutput.of(device.name(), line.tuple());
             if (!Objects.equals(position(output, line.atUs()), line.tuple())) {
                 Commit part = commits.get(line.txn());
                 moves.computeIfAbsent(output, any -> new ArrayList<>())

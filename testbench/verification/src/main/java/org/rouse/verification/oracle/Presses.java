@@ -83,7 +83,7 @@ final class Presses {
         if (device == null || !(read.fields().get(0).condition().only() instanceof Value.Text point)) {
             return List.of();
         }
-        Output output = new Output(device.name(), point.text());
+        PlantOutput output = new PlantOutput(device.name(), point.text());
         List<Tuple> values = new ArrayList<>();
         if (model.outputs().contains(output)) {
             for (Standing standing : model.during(output, fromUs, toUs)) {

@@ -69,7 +69,8 @@ final class RivalJudge {
     /** An outage of what both rules need excuses nothing. */
     private boolean wasStuck(Press older, Press newer) {
         Rule rule = rule(older);
-        Set<String> shared = commanded(rule(newer)).stream().map(Output::device).collect(toSet());
+        Set<String> shared =
+                commanded(rule(newer)).stream().map(PlantOutput::device).collect(toSet());
         long untilUs = firing(newer).decidedUs();
         return presses.wasUnmet(rule, older.atUs() - HEARD_WITHIN_US, untilUs)
                 || presses.wasAway(
@@ -84,7 +85,7 @@ final class RivalJudge {
         return one.priority() == other.priority() && !Collections.disjoint(commanded(one), commanded(other));
     }
 
-    private Set<Output> commanded(Rule rule) {
+    private Set<PlantOutput> commanded(Rule rule) {
         return rule.actions().stream()
                 .filter(line -> line instanceof Line.Put && history.device(line.bag()) != null)
                 .map(line -> Asked.outputOf((Line.Put) line))

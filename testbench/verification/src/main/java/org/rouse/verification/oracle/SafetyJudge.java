@@ -60,7 +60,7 @@ final class SafetyJudge {
             if (!(line instanceof Line.Put put) || !model.outputs().contains(Asked.outputOf(put))) {
                 return false;
             }
-            Output output = Asked.outputOf(put);
+            PlantOutput output = Asked.outputOf(put);
             boolean mayBeLeftOut = lines.stream()
                     .filter(other -> output.device().equals(other.bag()))
                     .allMatch(Line::ifAble);

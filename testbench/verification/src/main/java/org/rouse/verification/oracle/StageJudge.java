@@ -74,7 +74,7 @@ final class StageJudge {
     private void judgeEqualPuts(Commit followUp) {
         Commit origin = followUp.origin();
         for (RecordedOp waiting : origin.attempt().ops()) {
-            Output output = Output.of(waiting);
+            PlantOutput output = PlantOutput.of(waiting);
             if (waiting.verb() != RecordedOp.Verb.PUT
                     || waiting.stage() == 0
                     || waiting.stage() > followUp.stage()
@@ -104,7 +104,7 @@ final class StageJudge {
         return origin.followUps().stream()
                 .filter(followUp -> followUp.stage() == waiting.stage())
                 .flatMap(followUp -> model.commandsOf(followUp).stream())
-                .anyMatch(command -> command.isPut() && command.output().equals(Output.of(waiting)));
+                .anyMatch(command -> command.isPut() && command.output().equals(PlantOutput.of(waiting)));
     }
 
     /** A proof is overtaken once another commit gives an output above it another committed value. */
@@ -117,7 +117,7 @@ final class StageJudge {
                     && !before.isTimed()
                     && !after.mayShow(before.lastingValue())
                     && proved.origin().attempt().ops().stream()
-                            .noneMatch(own -> Output.of(own).equals(above.output())
+                            .noneMatch(own -> PlantOutput.of(own).equals(above.output())
                                     && own.writes()
                                     && !Proofs.isWayOut(own.stage())
                                     && after.mayShow(own.tuple()))
@@ -135,7 +135,7 @@ final class StageJudge {
     }
 
     /** Those of other transactions, between the follow-up's origin and itself. */
-    private List<Command> commandsMeanwhile(Output output, Commit followUp) {
+    private List<Command> commandsMeanwhile(PlantOutput output, Commit followUp) {
         return model.between(output, followUp.origin(), followUp).stream()
                 .map(standing -> Objects.requireNonNull(standing.cause()))
                 .filter(command -> !command.origin().equals(followUp.origin()))

@@ -6,13 +6,13 @@ import org.rouse.tuples.Tuple;
 import org.rouse.verification.history.DeviceHistory;
 
 /** One point of one device. */
-record Output(String device, String point) {
-    static Output of(RecordedOp op) {
+record PlantOutput(String device, String point) {
+    static PlantOutput of(RecordedOp op) {
         return of(op.bag(), op.tuple());
     }
 
-    static Output of(String device, @Nullable Tuple tuple) {
-        return new Output(device, DeviceHistory.point(tuple));
+    static PlantOutput of(String device, @Nullable Tuple tuple) {
+        return new PlantOutput(device, DeviceHistory.point(tuple));
     }
 
     @Override

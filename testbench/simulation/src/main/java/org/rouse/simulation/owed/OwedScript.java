@@ -38,7 +38,7 @@ import org.rouse.verification.oracle.Oracle;
  * A site of two buildings and what happens to it, as a seed draws it or a test writes it. In all its texts a single quote stands for a
  * double one. It is played once.
  */
-public final class Script {
+public final class OwedScript {
     static final List<String> BUILDINGS = List.of("a", "b");
     static final List<String> GATEWAYS = List.of("a/gw", "a/gw-2", "b/gw");
     static final int HIGHEST = 9;
@@ -70,29 +70,29 @@ public final class Script {
     private final ResettingOperator operator;
     private int lastMs;
 
-    public Script(long seed) {
+    public OwedScript(long seed) {
         this.seed = seed;
         operator = new ResettingOperator(seed, request -> false, 90_000_000);
     }
 
     /** The allowance is large, so that nothing waits to spare a battery. */
-    public Script device(String name, String gateway, boolean isSleepy) {
+    public OwedScript device(String name, String gateway, boolean isSleepy) {
         devices.append(name + "," + gateway + "," + (isSleepy ? "2,no" : "5,yes") + ",6000\n");
         links.put(name, new Link(1, 0));
         return this;
     }
 
-    public Script point(String device, String point, String role) {
+    public OwedScript point(String device, String point, String role) {
         points.append(device + "," + point + "," + role + ",number,0," + HIGHEST + ",0,\n");
         return this;
     }
 
-    public Script event(String device, String point, int expiresS) {
+    public OwedScript event(String device, String point, int expiresS) {
         points.append(device + "," + point + ",event,number,,,," + (expiresS == NEVER ? "never" : expiresS) + "\n");
         return this;
     }
 
-    public Script rule(String text) {
+    public OwedScript rule(String text) {
         rules.add(text.replace('\'', '"'));
         return this;
     }
@@ -107,7 +107,7 @@ public final class Script {
         }
     }
 
-    public Script ask(int atMs, Priority priority, String text) {
+    public OwedScript ask(int atMs, Priority priority, String text) {
         requests.add(new Request(
                 reach(atMs),
                 "k" + requests.size(),
@@ -118,24 +118,24 @@ public final class Script {
         return this;
     }
 
-    public Script show(int atMs, String device, String point, int value) {
+    public OwedScript show(int atMs, String device, String point, int value) {
         stimuli.add(new Stimulus(0, reach(atMs), device, point, Value.of(value), List.of()));
         return this;
     }
 
-    public Script fault(int atMs, Fault.Action action, Fault.Target target, int forMs) {
+    public OwedScript fault(int atMs, Fault.Action action, Fault.Target target, int forMs) {
         reach(atMs + forMs);
         faults.add(new Fault(new Fault.At(Duration.ofMillis(atMs)), action, target, Duration.ofMillis(forMs)));
         return this;
     }
 
-    public Script takeOut(int atMs, String device, int forMs, boolean leaveOut) {
+    public OwedScript takeOut(int atMs, String device, int forMs, boolean leaveOut) {
         reach(atMs + forMs);
         orders.add(new Order(atMs, device, forMs, leaveOut));
         return this;
     }
 
-    public Script at(int atMs, Consumer<SimulatedCampus> action) {
+    public OwedScript at(int atMs, Consumer<SimulatedCampus> action) {
         reach(atMs);
         cues.add(new Cue(atMs, action));
         return this;
@@ -143,7 +143,7 @@ public final class Script {
 
     /** Lowers a point's {@code max} in the site and, if that is accepted, on its device. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    public Script narrow(int atMs, String device, String point, int max) {
+    public OwedScript narrow(int atMs, String device, String point, int max) {
         return at(atMs, campus -> {
             String row = device + "," + point + ",actuator,number,0,";
             SiteFiles edited = files(points.toString().replace(row + HIGHEST, row + max));

@@ -7,7 +7,7 @@ import org.rouse.rules.Priority;
 import org.rouse.scenario.generation.Dice;
 
 /** Draws a plant and its commands. A seed uses few outputs, owners and priorities, so that its commands meet. */
-final class Commands {
+final class DrawnCommands {
     private static final List<Output> ALL = List.of(
             new Output("a/ahu", "v"),
             new Output("a/ahu", "w"),
@@ -34,7 +34,7 @@ final class Commands {
     private final double able;
     private final double holds;
 
-    Commands(Dice dice, Script script, double able) {
+    DrawnCommands(Dice dice, OwedScript script, double able) {
         this.dice = dice;
         this.able = able;
         outputs = dice.pick(dice.chance(0.5) ? ALL : ALL.subList(0, 4), dice.between(2, 4));
@@ -57,7 +57,7 @@ final class Commands {
     }
 
     String value() {
-        return String.valueOf(dice.between(0, Script.HIGHEST));
+        return String.valueOf(dice.between(0, OwedScript.HIGHEST));
     }
 
     String owner() {
