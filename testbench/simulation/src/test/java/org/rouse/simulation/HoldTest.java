@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rouse.record.Attempt;
 import org.rouse.record.ClientAnswer;
@@ -154,9 +155,10 @@ class HoldTest {
         assertThat(ward.moves(FAN)).hasSize(2).last().asString().matches("0 at " + backS / 10 + "[0-5]");
     }
 
+    /** It is due at 181 s. The outage extends it, unless a join lets the gateway tell the shard what it has counted. */
     @ParameterizedTest
-    @ValueSource(strings = {"kill", "wipe"})
-    void noWallClockShortensAHoldThroughAnOutageOfItsWholeShard(String deviceFault) throws IOException {
+    @CsvSource({"kill, 0 at 18[345]", "wipe, 0 at 181"})
+    void noWallClockShortensAHoldThroughAnOutageOfItsWholeShard(String deviceFault, String end) throws IOException {
         Ward ward = new Ward(
                 folder, LONG, "1000,b1/ward/reader,badge,60\n", """
         duration: 240s
@@ -171,7 +173,7 @@ class HoldTest {
                         }));
 
         assertThat(ward.violations()).isEmpty();
-        assertThat(ward.moves(FAN)).hasSize(2).last().isIn("0 at 183", "0 at 184", "0 at 185");
+        assertThat(ward.moves(FAN)).hasSize(2).last().asString().matches(end);
     }
 
     @Test
