@@ -136,7 +136,7 @@ class EditTest(SmallSite):
         self.restart_devices()
         self.devices.printed(r'h/fan act \("speed", 60\)')
         self.assertGreater(time.monotonic() - began, 61)
-        self.assertNotIn("lapse", self.devices.text())
+        self.assertLess(time.monotonic() - began, 75, "the device alone would count 20 s too little")
         self.await_holds()
 
 

@@ -51,4 +51,4 @@ collapsed under repeats, and an index had another order after a snapshot. Each f
 One reading, by somebody who had written none of them, covered the 75 changed files that lose a line or change a check. It found two checkers looser than their
 fixes needed, those of proofs and of a blank device's vote, and both were tightened. It found two promises that were narrower or wider than the product, and
 [both were recorded](../decisions/holds-and-stages/an-output-has-one-future.md). Most of the real clusters in CI now run without the optimising compiler and the
-warm-up, which it noted, and which stands. Tests that changed after that reading have had none: the checker of proofs, which now accepts the end of a timed hold, `ReturnOrderTest`, `HoldTest`, in which a hold now ends on time where it was two seconds late, `ShardBenchTest`, `ShortOfTimeTest`, `OpenSeedsTest` and `LateReportTest`.
+warm-up, which it noted, and which stands. Tests that changed after that reading have had none: the checker of proofs, which now accepts the end of a timed hold, `ReturnOrderTest`, a demo test whose long hold the device now ends itself, `HoldTest`, in which a hold now ends on time where it was two seconds late, `ShardBenchTest`, `ShortOfTimeTest`, `OpenSeedsTest` and `LateReportTest`.
