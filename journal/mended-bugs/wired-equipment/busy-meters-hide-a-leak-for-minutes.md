@@ -13,3 +13,6 @@
 **Test.** `BusyMetersTest`.
 
 **On real processes,** with a load average of 100 to 145 on 8 cores, the trial passed once in three runs, and fired at its first look after the leak, 5 s on. In the other two the gateway lost its session with the coordinator. One of those was watched: the gateway had an eighth of a core, its disk did not answer in time, and the leak was in the log within 5 s, but the rule got no vote. It has not been run on an idle machine. A device with no sensor for `safety` raises its `overflow` only once its backlog has drained, up to a minute late.
+
+**A wrong first version** asked the pace about every owed point for each new reading. With 100 fields at fifty reports a second that filled the gateway's
+loop, and the case `restless-equipment-blocks-a-safety-rule` failed again: the pump still ran 12 s after the leak. One refusal now stands for the rest of a turn.

@@ -1,5 +1,6 @@
 package org.rouse.proxy;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.rouse.device.memory.Change;
@@ -31,11 +32,17 @@ final class SampleLanes implements Precedence {
 
     private Set<Integer> forSafety = Set.of();
     private Set<Integer> askedAbout = Set.of();
+    private final BitSet first = new BitSet();
+
     private long highestSent;
     private long loggedAtLook;
     private long awaitedSinceUs;
     private long keptUpTo;
     private long refusals;
+
+    /** Each reading of a flood asks for every point that is owed, and one turn brings no more room. */
+    private boolean refusesForThisTurn;
+
     private long overflowsUntilUs = Long.MIN_VALUE;
 
     SampleLanes(Loop loop, Memory memory, SamplePacer.Share share) {
@@ -44,13 +51,21 @@ final class SampleLanes implements Precedence {
         this.share = share;
     }
 
+    void beginTurn() {
+        refusesForThisTurn = false;
+    }
+
     void neededForSafety(List<Integer> sensors) {
         forSafety = Set.copyOf(sensors);
+        askedAbout(askedAbout);
     }
 
     /** A vote cannot be given on a point whose reading is owed. */
     void askedAbout(Set<Integer> points) {
         askedAbout = Set.copyOf(points);
+        first.clear();
+        forSafety.forEach(first::set);
+        askedAbout.forEach(first::set);
     }
 
     Set<Integer> forSafety() {
@@ -59,20 +74,31 @@ final class SampleLanes implements Precedence {
 
     @Override
     public boolean goesFirst(int point) {
-        return forSafety.contains(point) || askedAbout.contains(point);
+        return first.get(point);
     }
 
     @Override
     public boolean admits(int point) {
-        if (!pacesReadings() || goesFirst(point)) {
+        if (goesFirst(point) || (!refusesForThisTurn && !pacesReadings())) {
             return true;
         }
+        if (refusesTheRest()) {
+            return false;
+        }
+
         boolean admits = !memory.backlog().isThreeQuartersFull() && (logIsLate() ? share.keep() : mayLeaveAtOnce());
         if (!admits) {
             refusals++;
+            refusesForThisTurn = true;
             overflowsUntilUs = loop.nowUs() + CALM_US;
         }
         return admits;
+    }
+
+    @Override
+    public boolean refusesTheRest() {
+        refusals += refusesForThisTurn ? 1 : 0;
+        return refusesForThisTurn;
     }
 
     @Override

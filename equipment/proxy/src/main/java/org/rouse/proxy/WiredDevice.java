@@ -510,6 +510,7 @@ final class WiredDevice {
     }
 
     private void turn(Runnable work) {
+        lanes.beginTurn();
         work.run();
         if (!memory.isBlank() && driver.answers()) {
             outputs.adoptStops(this::isBase);

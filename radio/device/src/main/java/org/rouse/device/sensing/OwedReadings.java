@@ -31,7 +31,14 @@ public final class OwedReadings {
         int first = nextInTurn < end ? nextInTurn : 0;
         for (int step = 0; step < end; step++) {
             int point = (first + step) % end;
-            if (points.get(point) && !precedence.goesFirst(point) && isSettled.test(point)) {
+            if (!points.get(point) || precedence.goesFirst(point)) {
+                continue;
+            }
+            if (precedence.refusesTheRest()) {
+                return;
+            }
+            if (isSettled.test(point)) {
+
                 points.clear(point);
                 nextInTurn = point + 1;
             }

@@ -20,6 +20,11 @@ public interface Precedence {
     /** Whether a sample of this point may be numbered now. */
     boolean admits(int point);
 
+    /** Whether it is known without asking that no point is admitted now, but those that go first. */
+    default boolean refusesTheRest() {
+        return false;
+    }
+
     /** Something that was sensed has been lost. */
     default void overflowed() {}
 }
