@@ -20,6 +20,7 @@ bugs that those had caused. The mends of those last finds have had no trial of t
 
 - The promise check and the peak were not run. Nor was the whole list of planted bugs; some entries were edited and not run.
 - `soak --owed` has played about 360 seeds, and not 2,000. Its seeds 240 and 247 each failed once and were not traced.
+- CI was not run whole on the last commit. Its last whole run failed three tests, and a case failed beside it. Each was mended and rerun, with the tests near it.
 - Each bug's script was rerun on the build that mended it, and not all together on the last one.
 - No test mixes firmware revisions 6 and 7 in one cell. The independent check's `--upgrade-from` does not know 0.5.0.
 - `final-bags` rejects lasting events that are kept through a pause, which the product now promises.
@@ -44,7 +45,7 @@ All were on real processes, on a machine with about ten times more work than cor
 | [The oracle](../decisions/testing/oracle-of-committed-values.md), on the virtual clock | 4 | 3 |
 
 The existing seeded tests caught more that the fixes had caused: a site's `out_of_service` column hid readings, a wired hold ended early, a jammed cell
-collapsed under repeats, and an index had another order after a snapshot. Each fix had passed the tests near it.
+collapsed under repeats, and an index had another order after a snapshot. A case on real processes caught a restless meter that filled its gateway's loop. Each fix had passed the tests near it.
 
 ## The changed tests
 

@@ -78,5 +78,5 @@ and the other checks have not been timed at two sizes.
 ## A whole run
 
 One run on eight cores missed the aim of 35 minutes. The jobs that share the cores ended after 15 minutes, and the independent check after 18.
-The clusters then took about 20 more, partly beside other work, and left half of the cores idle when they ran alone. The cases come after those.
+The clusters then took 24 more, partly beside other work, and left half of the cores idle when they ran alone. The cases come after those.
 The clusters' pacing is the next thing to shorten.
